@@ -1,0 +1,23 @@
+package io.varve.storage;
+
+import java.net.URI;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Opens a store by URI. */
+public final class ObjectStores {
+    private ObjectStores() {}
+
+    /** Opens {@code uri} with the {@link ObjectStoreProvider} of its scheme. */
+    public static ObjectStore open(URI uri) {
+        Set<String> schemes = new TreeSet<>();
+        for (ObjectStoreProvider provider : ServiceLoader.load(ObjectStoreProvider.class)) {
+            if (provider.getScheme().equalsIgnoreCase(uri.getScheme())) {
+                return provider.open(uri);
+            }
+            schemes.add(provider.getScheme());
+        }
+        throw new IllegalArgumentException("Store URI scheme '" + uri.getScheme() + "' is not one of " + schemes);
+    }
+}
