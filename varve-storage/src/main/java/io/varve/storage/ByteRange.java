@@ -8,15 +8,18 @@ public sealed interface ByteRange {
     long getStart(long objectSize);
 
     /** Returns the offset after the last byte in an object of {@code objectSize} bytes. */
-    default long getEnd(long objectSize) {
-        return objectSize;
-    }
+    long getEnd(long objectSize);
 
     /** The whole object. */
     record All() implements ByteRange {
         @Override
         public long getStart(long objectSize) {
             return 0;
+        }
+
+        @Override
+        public long getEnd(long objectSize) {
+            return objectSize;
         }
     }
 
@@ -50,6 +53,11 @@ public sealed interface ByteRange {
         @Override
         public long getStart(long objectSize) {
             return Math.max(0, objectSize - length);
+        }
+
+        @Override
+        public long getEnd(long objectSize) {
+            return objectSize;
         }
     }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Implementations are thread-safe, never block the caller, never retry a write, and complete every future within a
  * bounded time, on any thread. Operations on one key are linearizable, and an applied write is durable. Keys are
- * {@code /}-separated components of {@code [A-Za-z0-9_-]}, and no key is a directory prefix of another.
+ * {@code /}-separated components of {@code [A-Za-z0-9_-]}, and no key is a directory prefix of another. A call whose
+ * arguments fail the checks of {@link StoreKeys} throws {@link IllegalArgumentException}.
  */
 public interface ObjectStore extends AutoCloseable {
     /** The maximum number of keys in one {@link #delete} call. */

@@ -4,6 +4,7 @@ import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
     @Override
     public synchronized CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        StoreKeys.checkKey(key);
         return CompletableFuture.completedFuture(Optional.ofNullable(objects.get(key))
                 .map(object -> {
                     int start = (int) range.getStart(object.objectSize());
@@ -45,6 +47,7 @@ public final class MemoryObjectStore implements ObjectStore {
     }
 
     private CompletableFuture<WriteResult> writeIf(boolean condition, String key, ByteBuffer bytes) {
+        StoreKeys.checkKey(key);
         if (!condition) {
             return CompletableFuture.completedFuture(new WriteResult.ConditionFailed());
         }
@@ -57,6 +60,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
     @Override
     public synchronized CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+        StoreKeys.checkPrefix(prefix);
         List<ListPage.Entry> entries =
                 objects.tailMap(continuation == null ? prefix : continuation, false).entrySet().stream()
                         .takeWhile(entry -> entry.getKey().startsWith(prefix))
@@ -71,6 +75,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
     @Override
     public synchronized CompletableFuture<DeleteResult> delete(List<String> keys) {
+        StoreKeys.checkDeleteKeys(keys);
         keys.forEach(objects::remove);
         return CompletableFuture.completedFuture(new DeleteResult(Map.of()));
     }

@@ -1,0 +1,51 @@
+package io.varve.storage.s3;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+
+/**
+ * The address of a bucket.
+ *
+ * @param url the URL to which {@code /key} is appended
+ * @param region the region in request signatures
+ */
+record BucketEndpoint(URI url, String region) {
+    /** Returns path-style URLs for custom endpoints, and otherwise the URL from the SDK's endpoint rules. */
+    static List<BucketEndpoint> resolveEndpoints(S3Location location) {
+        if (location.endpoints().isEmpty()) {
+            return List.of(resolveAmazonEndpoint(location));
+        }
+        String region = Objects.requireNonNullElse(location.region(), "us-east-1");
+        return location.endpoints().stream()
+                .map(endpoint -> new BucketEndpoint(URI.create(endpoint + "/" + location.bucket()), region))
+                .toList();
+    }
+
+    private static BucketEndpoint resolveAmazonEndpoint(S3Location location) {
+        if (location.bucket().endsWith("--x-s3")) {
+            throw new IllegalArgumentException("Bucket '" + location.bucket()
+                    + "' is an S3 Express directory bucket, whose session authentication is not supported");
+        }
+        String region = location.region() == null ? findDefaultRegion() : location.region();
+        URI url = S3EndpointProvider.defaultProvider()
+                .resolveEndpoint(
+                        parameters -> parameters.bucket(location.bucket()).region(Region.of(region)))
+                .join()
+                .url();
+        return new BucketEndpoint(url, region);
+    }
+
+    private static String findDefaultRegion() {
+        try {
+            return new DefaultAwsRegionProviderChain().getRegion().id();
+        } catch (SdkClientException e) {
+            throw new IllegalArgumentException(
+                    "No region for Amazon S3: add ?region=REGION to the store URI or set AWS_REGION", e);
+        }
+    }
+}

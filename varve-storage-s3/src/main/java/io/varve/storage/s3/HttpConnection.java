@@ -1,0 +1,134 @@
+package io.varve.storage.s3;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One connection, with at most one request in flight. Any failure closes it, so no reply can reach a later request. */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final int MAX_BODY_BYTES = 1 << 30;
+    // Amazon S3 closes a connection after about 20 idle seconds, and a request that races with the close fails.
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private final Channel channel;
+    private final Deque<HttpConnection> idleConnections;
+    private @Nullable HttpExchange exchange;
+    private ChannelFuture requestWritten;
+    private @Nullable HttpReply reply;
+    private boolean keepAlive;
+    private long idleSinceNanos;
+
+    HttpConnection(Channel channel, Deque<HttpConnection> idleConnections) {
+        this.channel = channel;
+        this.idleConnections = idleConnections;
+        this.requestWritten = channel.newSucceededFuture();
+    }
+
+    void sendRequest(HttpExchange nextExchange) {
+        if (nextExchange.getReply().isDone()) {
+            closeChannel();
+            return;
+        }
+        exchange = nextExchange;
+        nextExchange.getReply().whenComplete((result, failure) -> {
+            if (failure != null) {
+                closeChannel();
+            }
+        });
+        try {
+            requestWritten = channel.writeAndFlush(nextExchange.createRequest())
+                    .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        } catch (RuntimeException e) {
+            failConnection("cannot build the request", e);
+        }
+    }
+
+    boolean isExpired() {
+        return System.nanoTime() - idleSinceNanos > MAX_IDLE_NANOS;
+    }
+
+    void closeChannel() {
+        if (channel.isOpen()) {
+            channel.close();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+        HttpExchange current = exchange;
+        if (current == null || message.decoderResult().isFailure()) {
+            failConnection("invalid response", message.decoderResult().cause());
+            return;
+        }
+        if (message instanceof HttpResponse response) {
+            keepAlive = HttpUtil.isKeepAlive(response);
+            reply = new HttpReply(response.status().code(), response.headers(), allocateBody(response));
+        }
+        if (message instanceof HttpContent content && reply != null) {
+            current.extendTimeout(content.content().readableBytes());
+            reply.body().writeBytes(content.content());
+            if (content instanceof LastHttpContent) {
+                completeExchange(current, reply);
+            }
+        }
+    }
+
+    private static ByteBuf allocateBody(HttpResponse response) throws IOException {
+        long length = HttpUtil.getContentLength(response, -1L);
+        if (length > MAX_BODY_BYTES) {
+            throw new IOException("Content-Length " + length + " exceeds the limit of " + MAX_BODY_BYTES);
+        }
+        if (length < 0 && !HttpUtil.isTransferEncodingChunked(response)) {
+            throw new IOException("status " + response.status().code()
+                    + " has no Content-Length, so a truncated body would look complete");
+        }
+        return Unpooled.buffer((int) Math.max(length, 0), MAX_BODY_BYTES);
+    }
+
+    private void completeExchange(HttpExchange completed, HttpReply completedReply) {
+        exchange = null;
+        reply = null;
+        // A server may refuse a write before it has read the body.
+        if (keepAlive && requestWritten.isSuccess() && channel.isActive()) {
+            idleSinceNanos = System.nanoTime();
+            idleConnections.addLast(this);
+        } else {
+            closeChannel();
+        }
+        completed.getReply().complete(completedReply);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failConnection("the connection closed before the response was complete", null);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        failConnection("the connection failed", cause);
+    }
+
+    private void failConnection(String message, @Nullable Throwable cause) {
+        HttpExchange failed = exchange;
+        exchange = null;
+        reply = null;
+        idleConnections.remove(this);
+        closeChannel();
+        if (failed != null) {
+            failed.failRequest(message, cause);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package io.varve.storage.s3;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP/1.1 client for one server. A request takes an idle connection or opens one, so it never waits for another
+ * request, and it is sent at most once. journal/s3-client.md compares it with the SDK's clients.
+ */
+final class HttpTransport implements AutoCloseable {
+    static final int MAX_REQUESTS_IN_FLIGHT = 8192;
+    private static final int MAX_EVENT_LOOPS = 4;
+
+    private final URI url;
+    private final int port;
+    private final Duration requestTimeout;
+    private final @Nullable SslContext sslContext;
+    private final EventLoopGroup eventLoops;
+    private final ExecutorService workers =
+            Executors.newFixedThreadPool(MAX_EVENT_LOOPS, new DefaultThreadFactory("varve-s3-worker", true));
+    private final List<ConnectionPool> pools = new ArrayList<>();
+    private final Set<HttpExchange> exchanges = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger requestCount = new AtomicInteger();
+
+    HttpTransport(URI url, Duration requestTimeout) {
+        boolean secure = url.getScheme().equals("https");
+        this.url = url;
+        this.port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+        this.requestTimeout = requestTimeout;
+        this.sslContext = secure ? createSslContext() : null;
+        this.eventLoops = new MultiThreadIoEventLoopGroup(
+                Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()),
+                new DefaultThreadFactory("varve-s3", true),
+                NioIoHandler.newFactory());
+        eventLoops.forEach(eventLoop -> pools.add(new ConnectionPool((EventLoop) eventLoop)));
+    }
+
+    private static SslContext createSslContext() {
+        try {
+            return SslContextBuilder.forClient()
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalStateException("Cannot initialize TLS for the S3 adapter", e);
+        }
+    }
+
+    /** Sends the request that {@code requestFactory} builds on an event loop, which keeps signing off the caller's thread. */
+    CompletableFuture<HttpReply> sendRequest(Supplier<FullHttpRequest> requestFactory) {
+        ConnectionPool pool = pools.get(Math.floorMod(requestCount.getAndIncrement(), pools.size()));
+        HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop);
+        if (exchanges.size() >= MAX_REQUESTS_IN_FLIGHT) {
+            exchange.failRequest("the limit of " + MAX_REQUESTS_IN_FLIGHT + " requests in flight is reached", null);
+            return exchange.getReply();
+        }
+        exchanges.add(exchange);
+        CompletableFuture<HttpReply> reply =
+                exchange.getReply().whenComplete((result, failure) -> exchanges.remove(exchange));
+        try {
+            pool.eventLoop.execute(() -> pool.startExchange(exchange));
+        } catch (RejectedExecutionException e) {
+            exchange.failRequest("the store is closed", e);
+        }
+        return reply;
+    }
+
+    /** Returns an executor for work that would delay the other requests of an event loop. */
+    Executor getWorkerExecutor() {
+        return workers;
+    }
+
+    /** Closes the connections in the background and fails the requests in flight. */
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).addListener(terminated -> {
+            exchanges.forEach(exchange -> exchange.failRequest("the store is closed", null));
+            workers.shutdown();
+        });
+    }
+
+    /** The connections of one event loop, used only on that event loop. */
+    private final class ConnectionPool {
+        private final EventLoop eventLoop;
+        private final Deque<HttpConnection> idleConnections = new ArrayDeque<>();
+        private @Nullable CompletableFuture<InetAddress[]> addressLookup;
+
+        ConnectionPool(EventLoop eventLoop) {
+            this.eventLoop = eventLoop;
+            eventLoop.scheduleWithFixedDelay(this::closeExpiredConnections, 1, 1, TimeUnit.SECONDS);
+        }
+
+        // Taking the most recently used connection lets the surplus of a burst expire.
+        void startExchange(HttpExchange exchange) {
+            exchange.startTimeout(requestTimeout);
+            closeExpiredConnections();
+            HttpConnection connection = idleConnections.pollLast();
+            if (connection != null) {
+                connection.sendRequest(exchange);
+                return;
+            }
+            if (addressLookup == null || addressLookup.isDone()) {
+                addressLookup = CompletableFuture.supplyAsync(this::resolveAddresses, workers);
+            }
+            addressLookup
+                    .thenAcceptAsync(addresses -> openConnection(addresses, exchange), eventLoop)
+                    .exceptionally(failure -> {
+                        exchange.failRequest("cannot connect", failure.getCause());
+                        return null;
+                    });
+        }
+
+        private void closeExpiredConnections() {
+            while (!idleConnections.isEmpty() && idleConnections.getFirst().isExpired()) {
+                idleConnections.removeFirst().closeChannel();
+            }
+        }
+
+        private InetAddress[] resolveAddresses() {
+            try {
+                return InetAddress.getAllByName(url.getHost());
+            } catch (UnknownHostException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        // Amazon S3 spreads load over its addresses. Only the preferred family is used: the other may have no route.
+        private void openConnection(InetAddress[] addresses, HttpExchange exchange) {
+            List<InetAddress> candidates = Arrays.stream(addresses)
+                    .filter(address -> address.getClass() == addresses[0].getClass())
+                    .toList();
+            ChannelFuture connecting = new Bootstrap()
+                    .group(eventLoop)
+                    .channel(NioSocketChannel.class)
+                    .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(requestTimeout.toMillis()))
+                    .handler(new ChannelInitializer<Channel>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            if (sslContext != null) {
+                                channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), url.getHost(), port));
+                            }
+                            HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE);
+                            channel.pipeline()
+                                    .addLast(
+                                            new HttpClientCodec(config, false, false),
+                                            new HttpConnection(channel, idleConnections));
+                        }
+                    })
+                    .connect(candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())), port);
+            connecting.addListener(connected -> {
+                if (connected.isSuccess()) {
+                    connecting.channel().pipeline().get(HttpConnection.class).sendRequest(exchange);
+                } else {
+                    exchange.failRequest("cannot connect", connected.cause());
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.varve.storage.s3;
+
+import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStoreProvider;
+import io.varve.storage.PartitionedObjectStore;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+
+/** Opens {@code s3://bucket/optional/prefix?endpoint=http://host:port,...&region=...}. */
+public final class S3ObjectStoreProvider implements ObjectStoreProvider {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    @Override
+    public String getScheme() {
+        return "s3";
+    }
+
+    /** Opens the store with the credentials of this process. */
+    @Override
+    public ObjectStore open(URI uri) {
+        S3Location location = S3Location.parseUri(uri);
+        return open(location, S3Credentials.findProvider(location), REQUEST_TIMEOUT);
+    }
+
+    /** Opens the store with static credentials. */
+    public static ObjectStore open(URI uri, String accessKeyId, String secretAccessKey) {
+        return open(uri, accessKeyId, secretAccessKey, REQUEST_TIMEOUT);
+    }
+
+    /** Opens the store with static credentials. A request fails after {@code requestTimeout} plus 1 s per MiB. */
+    public static ObjectStore open(URI uri, String accessKeyId, String secretAccessKey, Duration requestTimeout) {
+        return open(
+                S3Location.parseUri(uri),
+                StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretAccessKey)),
+                requestTimeout);
+    }
+
+    private static ObjectStore open(S3Location location, AwsCredentialsProvider credentials, Duration requestTimeout) {
+        List<S3ObjectStore> partitions = BucketEndpoint.resolveEndpoints(location).stream()
+                .map(endpoint -> new S3ObjectStore(
+                        location.prefix(),
+                        new S3Requests(endpoint, credentials),
+                        new HttpTransport(endpoint.url(), requestTimeout)))
+                .toList();
+        return partitions.size() == 1 ? partitions.get(0) : new PartitionedObjectStore(partitions);
+    }
+}

@@ -1,0 +1,97 @@
+package io.varve.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
+public final class PartitionedObjectStore implements ObjectStore {
+    private final List<ObjectStore> partitions;
+
+    /** Takes ownership of {@code partitions}: closing this store closes them. */
+    public PartitionedObjectStore(List<? extends ObjectStore> partitions) {
+        if (partitions.isEmpty()) {
+            throw new IllegalArgumentException("A partitioned store needs at least one partition");
+        }
+        this.partitions = List.copyOf(partitions);
+    }
+
+    // Part of the storage format. The multiplication spreads keys that differ only in their last character.
+    private int getPartitionIndex(String key) {
+        long hash = Integer.toUnsignedLong(key.hashCode() * 0x9E3779B9);
+        return (int) ((hash * partitions.size()) >>> 32);
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        return partitions.get(getPartitionIndex(key)).get(key, range);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return partitions.get(getPartitionIndex(key)).putIfAbsent(key, bytes);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return partitions.get(getPartitionIndex(key)).compareAndSwap(key, token, bytes);
+    }
+
+    /** Lists one partition after another. A continuation is {@code index} or {@code index:partitionContinuation}. */
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+        String[] fields = (continuation == null ? "0" : continuation).split(":", 2);
+        int index = Integer.parseInt(fields[0]);
+        return partitions
+                .get(index)
+                .list(prefix, fields.length == 2 ? fields[1] : null)
+                .thenApply(page -> {
+                    if (page.continuation() != null) {
+                        return new ListPage(page.entries(), index + ":" + page.continuation());
+                    }
+                    return new ListPage(
+                            page.entries(), index + 1 < partitions.size() ? Integer.toString(index + 1) : null);
+                });
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        StoreKeys.checkDeleteKeys(keys);
+        Map<Integer, List<String>> keysByPartition = new TreeMap<>();
+        for (String key : keys) {
+            keysByPartition
+                    .computeIfAbsent(getPartitionIndex(key), index -> new ArrayList<>())
+                    .add(key);
+        }
+        CompletableFuture<Map<String, String>> failures = CompletableFuture.completedFuture(new TreeMap<>());
+        for (Map.Entry<Integer, List<String>> entry : keysByPartition.entrySet()) {
+            failures = failures.thenCombine(deleteFromPartition(entry.getKey(), entry.getValue()), (all, added) -> {
+                all.putAll(added);
+                return all;
+            });
+        }
+        return failures.thenApply(DeleteResult::new);
+    }
+
+    private CompletableFuture<Map<String, String>> deleteFromPartition(int index, List<String> keys) {
+        return partitions
+                .get(index)
+                .delete(keys)
+                .thenApply(DeleteResult::failures)
+                .exceptionally(failure -> {
+                    Map<String, String> failures = new TreeMap<>();
+                    keys.forEach(key -> failures.put(key, "Partition " + index + " failed: " + failure.getMessage()));
+                    return failures;
+                });
+    }
+
+    @Override
+    public void close() {
+        partitions.forEach(ObjectStore::close);
+    }
+}

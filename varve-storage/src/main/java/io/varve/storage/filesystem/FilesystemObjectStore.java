@@ -1,0 +1,122 @@
+package io.varve.storage.filesystem;
+
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoreKeys;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A durable store in one directory of a local POSIX filesystem, which any number of processes may share. */
+public final class FilesystemObjectStore implements ObjectStore {
+    private static final int THREAD_COUNT = 32;
+    private static final int MAX_QUEUED_OPERATIONS = 16_384;
+    private static final int TIMEOUT_SECONDS = 60;
+
+    private final ObjectFiles files;
+    private final DirectoryLister lister;
+    private final ThreadPoolExecutor executor;
+
+    /** Opens the store in {@code directory}, which the first write creates. */
+    public FilesystemObjectStore(Path directory) {
+        Path root = directory.toAbsolutePath();
+        files = new ObjectFiles(root);
+        lister = new DirectoryLister(root);
+        executor = new ThreadPoolExecutor(
+                THREAD_COUNT,
+                THREAD_COUNT,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(MAX_QUEUED_OPERATIONS),
+                task -> {
+                    Thread thread = new Thread(task, "varve-filesystem-store");
+                    thread.setDaemon(true);
+                    return thread;
+                });
+        executor.allowCoreThreadTimeOut(true);
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        StoreKeys.checkKey(key);
+        return submitOperation("get of " + key, () -> files.readObject(key, range));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return submitWrite(key, null, bytes.duplicate());
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return submitWrite(key, token, bytes.duplicate());
+    }
+
+    private CompletableFuture<WriteResult> submitWrite(String key, @Nullable String expectedToken, ByteBuffer bytes) {
+        StoreKeys.checkKey(key);
+        return submitOperation("write of " + key, () -> files.writeObject(key, expectedToken, bytes))
+                .exceptionally(failure ->
+                        new WriteResult.Unknown(WriteResult.Reason.OTHER, String.valueOf(failure.getMessage())));
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+        StoreKeys.checkPrefix(prefix);
+        return submitOperation("list of " + prefix, () -> lister.listPage(prefix, continuation));
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        StoreKeys.checkDeleteKeys(keys);
+        List<String> copy = List.copyOf(keys);
+        return submitOperation("delete of " + copy.size() + " keys", () -> files.deleteObjects(copy));
+    }
+
+    private interface Operation<T> {
+        T run() throws IOException;
+    }
+
+    private <T> CompletableFuture<T> submitOperation(String description, Operation<T> operation) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        try {
+            executor.execute(() -> {
+                try {
+                    result.complete(operation.run());
+                } catch (IOException | RuntimeException e) {
+                    result.completeExceptionally(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(new IOException(
+                    executor.isShutdown() ? "the store is closed" : MAX_QUEUED_OPERATIONS + " operations are queued",
+                    e));
+        }
+        return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
+            throw new StorageException("Filesystem " + description + " failed: " + failure, failure);
+        });
+    }
+
+    /** Waits up to 5 seconds for submitted operations, so that the caller can then remove the directory. */
+    @Override
+    public void close() {
+        executor.shutdown();
+        try {
+            executor.awaitTermination(5, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
