@@ -2,7 +2,9 @@ package io.varve.storage;
 
 /** The bytes to read from an object. A range that extends beyond the object is clipped, possibly to nothing. */
 public sealed interface ByteRange {
-    ByteRange ALL = new All();
+    static ByteRange all() {
+        return new All();
+    }
 
     /** Returns the offset of the first byte in an object of {@code objectSize} bytes. */
     long getStart(long objectSize);
