@@ -1,0 +1,45 @@
+package io.varve.engine.index;
+
+/** The key spaces of a shard's index. The codes are part of the storage format. */
+public enum Family {
+    /** Shard-wide counters. */
+    SHARD(1, Access.RESIDENT),
+    DATABASES(2, Access.RESIDENT),
+    /** The latest state of each table. */
+    TABLE_HEADS(3, Access.RESIDENT),
+    /** Each creation, truncation, metadata change and drop of a table. */
+    TABLE_DEFINITIONS(4, Access.RANGE),
+    MANIFESTS(5, Access.RANGE),
+    BLOCKS(6, Access.RANGE_AND_POINT),
+    REMOVED_BLOCKS(7, Access.VERSION_BOUNDED),
+    LEDGER(8, Access.POINT),
+    IDEMPOTENCY_KEYS(9, Access.POINT),
+    /** The objects that hold referenced blocks. */
+    OBJECTS(10, Access.RANGE),
+    /** The seal slot of each ended epoch. */
+    SEALS(11, Access.RANGE),
+    /** The key prefixes to sweep, by due time. */
+    SWEEPS(12, Access.RANGE);
+
+    /** How a family is read, which decides what its files carry and what stays cached. */
+    enum Access {
+        /** Small and read by every commit: all pages are loaded ahead of use. */
+        RESIDENT,
+        /** Read by key, usually an absent one: files have Bloom filters, which are loaded ahead of use. */
+        POINT,
+        /** Scanned or read by key, off the commit path. */
+        RANGE,
+        /** Scanned, and read by key on the commit path. */
+        RANGE_AND_POINT,
+        /** Scanned. Each value starts with a big-endian 8-byte version, whose maximum each page and file records. */
+        VERSION_BOUNDED
+    }
+
+    final int code;
+    final Access access;
+
+    Family(int code, Access access) {
+        this.code = code;
+        this.access = access;
+    }
+}

@@ -1,0 +1,35 @@
+package io.varve.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The quantiles of the most recent latencies of one kind of request. Thread-safe. */
+final class LatencyWindow {
+    private static final int CAPACITY = 512;
+    private static final int SORT_INTERVAL = 64;
+
+    private final long[] samples = new long[CAPACITY];
+    private long sampleCount;
+    private final AtomicReference<long[]> sortedSamples;
+
+    /** Creates a window whose quantiles are {@code initialNanos} until the first sample. */
+    LatencyWindow(long initialNanos) {
+        sortedSamples = new AtomicReference<>(new long[] {initialNanos});
+    }
+
+    synchronized void addSample(long latencyNanos) {
+        samples[(int) (sampleCount++ % CAPACITY)] = latencyNanos;
+        if (sampleCount < SORT_INTERVAL || sampleCount % SORT_INTERVAL == 0) {
+            long[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, CAPACITY));
+            Arrays.sort(sorted);
+            sortedSamples.set(sorted);
+        }
+    }
+
+    long getQuantileNanos(double quantile) {
+        long[] sorted = requireNonNull(sortedSamples.get());
+        return sorted[(int) (quantile * sorted.length)];
+    }
+}

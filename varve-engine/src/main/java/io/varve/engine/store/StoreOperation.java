@@ -1,0 +1,103 @@
+package io.varve.engine.store;
+
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.StorageException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One logical store operation, made of as many hedged and retried attempts as it needs. Runs on an event loop. */
+abstract class StoreOperation<T> {
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int MAX_BACKOFF_DOUBLINGS = 8;
+    private static final int MAX_OUTSTANDING_ATTEMPTS = 6;
+
+    final StoreClient client;
+    private final HedgePolicy.RequestClass requestClass;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private Cancellable timer = () -> {};
+    private int attemptCount;
+    private int failureCount;
+
+    StoreOperation(StoreClient client, HedgePolicy.RequestClass requestClass) {
+        this.client = client;
+        this.requestClass = requestClass;
+    }
+
+    /** Starts one attempt, which ends in {@link #completeOperation} or {@link #failAttempt}. */
+    abstract void sendAttempt();
+
+    /** Returns how many attempts may fail before the operation does. */
+    abstract int getMaxFailureCount();
+
+    final CompletableFuture<T> start() {
+        client.getEventLoop().execute(this::startAttempt);
+        return result;
+    }
+
+    /** Passes the reply to {@code handler} on the event loop. A failed reply or handler fails the attempt. */
+    final <R> void awaitReply(CompletableFuture<R> reply, Consumer<R> handler) {
+        reply.thenAcceptAsync(handler, client.getEventLoop()).exceptionally(error -> {
+            client.getEventLoop().execute(() -> failAttempt(Futures.unwrapCause(error)));
+            return null;
+        });
+    }
+
+    final void recordLatency(long startNanos) {
+        client.getHedgePolicy()
+                .recordLatency(requestClass, client.getEnvironment().nanoTime() - startNanos);
+    }
+
+    final boolean isDone() {
+        return result.isDone();
+    }
+
+    final void completeOperation(T value) {
+        timer.cancel();
+        if (result.complete(value)) {
+            client.getHedgePolicy().recordCompletion(requestClass);
+        }
+    }
+
+    final void failAttempt(Throwable error) {
+        failureCount++;
+        if (result.isDone() || failureCount < attemptCount) {
+            return;
+        }
+        if (failureCount >= getMaxFailureCount()) {
+            timer.cancel();
+            result.completeExceptionally(error);
+            return;
+        }
+        long backoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
+        setTimer(client.getEnvironment().getRandom().nextLong(backoffNanos / 2, backoffNanos), this::startAttempt);
+    }
+
+    private void startAttempt() {
+        if (client.isClosed()) {
+            result.completeExceptionally(new StorageException("The store client is closed", null));
+        }
+        if (result.isDone()) {
+            return;
+        }
+        if (attemptCount - failureCount < MAX_OUTSTANDING_ATTEMPTS && failureCount < getMaxFailureCount()) {
+            attemptCount++;
+            sendAttempt();
+        }
+        setTimer(client.getHedgePolicy().getHedgeDelayNanos(requestClass, attemptCount), this::startHedge);
+    }
+
+    private void startHedge() {
+        if (client.getHedgePolicy().tryAcquireHedge()) {
+            startAttempt();
+        } else {
+            setTimer(client.getHedgePolicy().getStallTimeoutNanos(requestClass, attemptCount), this::startAttempt);
+        }
+    }
+
+    private void setTimer(long delayNanos, Runnable task) {
+        timer.cancel();
+        timer = client.getEventLoop().schedule(delayNanos, task);
+    }
+}

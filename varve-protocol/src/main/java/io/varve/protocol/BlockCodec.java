@@ -1,0 +1,79 @@
+package io.varve.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.NewBlock;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+
+/** Compresses, hashes and verifies block content. */
+public final class BlockCodec {
+    public static final int HASH_BYTES = 16;
+
+    private static final int COMPRESSION_LEVEL = 1;
+
+    // A pool bounds native memory, which thread-local contexts in short-lived threads would not.
+    private static final Queue<ZstdCompressCtx> IDLE_CONTEXTS =
+            new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
+
+    private BlockCodec() {}
+
+    /** Returns a block with the compressed form, hash and size of {@code content}. */
+    public static NewBlock.Builder compressBlock(byte[] content) {
+        ZstdCompressCtx idleContext = IDLE_CONTEXTS.poll();
+        ZstdCompressCtx context = idleContext == null ? new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL) : idleContext;
+        byte[] compressed = context.compress(content);
+        if (!IDLE_CONTEXTS.offer(context)) {
+            context.close();
+        }
+        return NewBlock.newBuilder()
+                .setData(UnsafeByteOperations.unsafeWrap(compressed))
+                .setContentHash(hashContent(content))
+                .setUncompressedSize(content.length);
+    }
+
+    /** Returns the uncompressed bytes, or throws {@link IllegalArgumentException} unless they match the hash. */
+    public static byte[] decompressBlock(BlockContent stored) {
+        BlockDescriptor block = stored.getBlock();
+        int size = block.getUncompressedSize();
+        checkArgument(
+                size >= 0 && size <= Limits.MAX_UNCOMPRESSED_BLOCK_BYTES,
+                "Block %s has the invalid uncompressed size %s",
+                block.getId(),
+                size);
+        byte[] content;
+        try {
+            content = Zstd.decompress(stored.getData().toByteArray(), size);
+        } catch (ZstdException e) {
+            throw new IllegalArgumentException("Block " + block.getId() + " is not a valid zstd frame", e);
+        }
+        checkArgument(
+                hashContent(content).equals(block.getContentHash()),
+                "Block %s does not match its content hash",
+                block.getId());
+        return content;
+    }
+
+    /** Returns the XXH3-128 hash of {@code content}. */
+    public static ByteString hashContent(byte[] content) {
+        return encodeHash(Hashing.xxh3_128().hashBytesTo128Bits(content));
+    }
+
+    /** Returns the big-endian bytes of {@code hash}. */
+    public static ByteString encodeHash(HashValue128 hash) {
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(HASH_BYTES)
+                .putLong(hash.getMostSignificantBits())
+                .putLong(hash.getLeastSignificantBits())
+                .array());
+    }
+}

@@ -1,0 +1,32 @@
+package io.varve.protocol;
+
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Response;
+
+/** Builds failure responses. */
+public final class Failures {
+    private static final int CODES_PER_CLASS = 100;
+
+    private Failures() {}
+
+    /** Returns a builder that has {@code code}, its outcome class and {@code message}. */
+    public static Failure.Builder newFailure(FailureCode code, String message) {
+        return Failure.newBuilder()
+                .setOutcomeClassValue(code.getNumber() / CODES_PER_CLASS)
+                .setCode(code)
+                .setMessage(message);
+    }
+
+    public static Response newResponse(FailureCode code, String message) {
+        return newResponse(newFailure(code, message));
+    }
+
+    public static Response newResponse(Failure.Builder failure) {
+        return Response.newBuilder().setFailure(failure).build();
+    }
+
+    public static boolean hasCode(Response response, FailureCode code) {
+        return response.hasFailure() && response.getFailure().getCode() == code;
+    }
+}

@@ -1,0 +1,23 @@
+package io.varve.protocol;
+
+/** The limits that clients check before sending and nodes check again. */
+public final class Limits {
+    public static final int MAX_STORED_BLOCK_BYTES = 4 << 20;
+    public static final int MAX_UNCOMPRESSED_BLOCK_BYTES = 64 << 20;
+    public static final int MAX_BLOCK_METADATA_BYTES = 16 << 10;
+    public static final int MAX_TABLE_METADATA_BYTES = 256 << 10;
+
+    /** Counts added and removed blocks. */
+    public static final int MAX_BLOCKS_PER_COMMIT = 100_000;
+
+    public static final int MAX_TABLES_PER_COMMIT = 1000;
+
+    /** Applies to database names, table names and idempotency keys, in UTF-8. */
+    public static final int MAX_NAME_BYTES = 255;
+
+    public static final int MAX_MESSAGE_BYTES = 4096;
+    public static final int MAX_REQUEST_BYTES = 64 << 20;
+    public static final int MAX_PAGE_ENTRIES = 1000;
+
+    private Limits() {}
+}

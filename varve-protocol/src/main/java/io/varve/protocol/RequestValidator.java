@@ -1,0 +1,158 @@
+package io.varve.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TablesUnchanged;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds requests that no leader could accept. The result depends on the request alone, so a violation proves that no
+ * attempt of it had an effect (R11).
+ */
+public final class RequestValidator {
+    private RequestValidator() {}
+
+    /** Throws {@link IllegalArgumentException} with the offending value and its limit if {@code request} is invalid. */
+    public static void validateRequest(Request request) {
+        checkArgument(
+                request.getOperationCase() != Request.OperationCase.OPERATION_NOT_SET, "Request has no operation");
+        Requests.Kind kind = Requests.getKind(request);
+        if (kind == Requests.Kind.NODE) {
+            return;
+        }
+        if (!request.hasListDatabases()) {
+            validateName("Database name", request.getDatabase());
+        }
+        if (kind == Requests.Kind.MUTATION || request.hasGetOutcome()) {
+            validateIdentity(request);
+        }
+        switch (request.getOperationCase()) {
+            case COMMIT -> validateCommit(request.getCommit());
+            case LIST_BLOCKS ->
+                validateName("Table name", request.getListBlocks().getTable());
+            case READ_BLOCK -> validateName("Table name", request.getReadBlock().getTable());
+            case LIST_TABLES ->
+                validateOptionalName("after_table", request.getListTables().getAfterTable());
+            case LIST_DATABASES ->
+                validateOptionalName(
+                        "after_database", request.getListDatabases().getAfterDatabase());
+            default -> {}
+        }
+        validateChanges(Requests.getChanges(request), request.getInternal().getUploadsCount() > 0);
+        if (!request.hasInternal()) {
+            checkLimit("Request size in bytes", request.getSerializedSize(), Limits.MAX_REQUEST_BYTES);
+        }
+    }
+
+    /** Checks a name or key. {@code subject} starts the error message. */
+    public static void validateName(String subject, String name) {
+        checkArgument(!name.isEmpty(), "%s is empty", subject);
+        validateOptionalName(subject, name);
+    }
+
+    private static void validateOptionalName(String subject, String name) {
+        // This also rejects unpaired surrogates, which would make distinct names collide in UTF-8.
+        int byteCount = Utf8.encodedLength(name);
+        checkArgument(
+                byteCount <= Limits.MAX_NAME_BYTES,
+                "%s has %s bytes; the limit is %s",
+                subject,
+                byteCount,
+                Limits.MAX_NAME_BYTES);
+        int controlIndex = CharMatcher.javaIsoControl().indexIn(name);
+        checkArgument(controlIndex < 0, "%s has a control character at index %s", subject, controlIndex);
+    }
+
+    private static void validateIdentity(Request request) {
+        boolean acceptsKey = request.hasCommit() || request.hasGetOutcome() || request.hasResolve();
+        if (!request.getIdempotencyKey().isEmpty()) {
+            checkArgument(acceptsKey, "Operation %s takes no idempotency_key", request.getOperationCase());
+            validateName("Idempotency key", request.getIdempotencyKey());
+        } else {
+            checkArgument(
+                    !request.getRequestId().isEmpty(),
+                    "Operation %s requires a request_id%s",
+                    request.getOperationCase(),
+                    acceptsKey ? " or an idempotency_key" : "");
+        }
+        if (!request.getRequestId().isEmpty()) {
+            RequestId.parse(request.getRequestId());
+        }
+    }
+
+    private static void validateCommit(Commit commit) {
+        checkLimit("Commit message size in bytes", Utf8.encodedLength(commit.getMessage()), Limits.MAX_MESSAGE_BYTES);
+        checkArgument(commit.getExpectedVersion() >= 0, "Expected version %s is negative", commit.getExpectedVersion());
+        TablesUnchanged unchanged = commit.getTablesUnchanged();
+        checkArgument(unchanged.getSinceVersion() >= 0, "since_version %s is negative", unchanged.getSinceVersion());
+        checkLimit("Precondition table count", unchanged.getTablesCount(), Limits.MAX_TABLES_PER_COMMIT);
+        unchanged.getTablesList().forEach(table -> validateName("Table name", table));
+    }
+
+    private static void validateChanges(List<TableChange> changes, boolean isUploaded) {
+        checkLimit("Table count", changes.size(), Limits.MAX_TABLES_PER_COMMIT);
+        Set<String> tables = new HashSet<>();
+        int blockCount = 0;
+        for (TableChange change : changes) {
+            validateChange(change);
+            checkArgument(tables.add(change.getTable()), "Table '%s' has more than one change", change.getTable());
+            change.getAddedBlocksList().forEach(block -> validateBlock(block, isUploaded));
+            blockCount += change.getAddedBlocksCount() + change.getRemovedBlockIdsCount();
+        }
+        checkLimit("Block count", blockCount, Limits.MAX_BLOCKS_PER_COMMIT);
+    }
+
+    private static void validateChange(TableChange change) {
+        String table = change.getTable();
+        validateName("Table name", table);
+        checkLimit("Table metadata size in bytes", change.getMetadata().size(), Limits.MAX_TABLE_METADATA_BYTES);
+        checkArgument(
+                !change.getDrop()
+                        || (change.getAddedBlocksCount() == 0 && !change.hasMetadata() && !change.getTruncate()),
+                "Table '%s' is both dropped and changed",
+                table);
+        if (change.getRemovedBlockIdsCount() > 0) {
+            checkArgument(
+                    !change.getDrop() && !change.getTruncate(),
+                    "Table '%s' has removed blocks and is also dropped or truncated",
+                    table);
+            Set<Long> blockIds = new HashSet<>();
+            for (long blockId : change.getRemovedBlockIdsList()) {
+                checkArgument(blockIds.add(blockId), "Block %s of table '%s' is removed twice", blockId, table);
+            }
+        }
+    }
+
+    private static void validateBlock(NewBlock block, boolean isUploaded) {
+        checkLimit("Block metadata size in bytes", block.getMetadata().size(), Limits.MAX_BLOCK_METADATA_BYTES);
+        int uncompressedSize =
+                block.hasUncompressedData() ? block.getUncompressedData().size() : block.getUncompressedSize();
+        checkLimit("Uncompressed block size in bytes", uncompressedSize, Limits.MAX_UNCOMPRESSED_BLOCK_BYTES);
+        if (block.hasUncompressedData()) {
+            checkArgument(block.getData().isEmpty(), "Block has both data and uncompressed_data");
+            return;
+        }
+        checkArgument(isUploaded || !block.getData().isEmpty(), "Block has neither data nor uncompressed_data");
+        checkLimit("Stored block size in bytes", block.getData().size(), Limits.MAX_STORED_BLOCK_BYTES);
+        checkArgument(
+                block.getContentHash().size() == BlockCodec.HASH_BYTES,
+                "content_hash has %s bytes; expected %s",
+                block.getContentHash().size(),
+                BlockCodec.HASH_BYTES);
+    }
+
+    private static void checkLimit(String subject, int unsignedValue, int limit) {
+        if (Integer.compareUnsigned(unsignedValue, limit) > 0) {
+            throw new IllegalArgumentException(
+                    subject + " is " + Integer.toUnsignedString(unsignedValue) + "; the limit is " + limit);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.varve.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableChange;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Classifies and routes requests. */
+public final class Requests {
+    /** Who can answer a request. */
+    public enum Kind {
+        /** Changes a shard, so only its leader can answer. */
+        MUTATION,
+        /** Changes nothing, but only the leader can answer. */
+        LEADER_READ,
+        /** The leader or any reader of the store can answer. */
+        READ,
+        /** Concerns the receiving node and no shard. */
+        NODE
+    }
+
+    private Requests() {}
+
+    public static Kind getKind(Request request) {
+        return switch (request.getOperationCase()) {
+            case COMMIT, CREATE_DATABASE, DROP_DATABASE, RESOLVE -> Kind.MUTATION;
+            case GET_LOG_POSITION -> Kind.LEADER_READ;
+            case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->
+                Kind.READ;
+            case GET_CLUSTER_STATUS, PEER, OPERATION_NOT_SET -> Kind.NODE;
+        };
+    }
+
+    /** Returns the shard of {@code database}. The function is part of the storage format. */
+    public static int getShard(String database, int shardCount) {
+        long hash = Hashing.xxh3_64().hashBytesToLong(database.getBytes(StandardCharsets.UTF_8));
+        return (int) Long.remainderUnsigned(hash, shardCount);
+    }
+
+    /** Returns the shard that {@code request} addresses, or throws {@link IllegalArgumentException}. */
+    public static int getShard(Request request, int shardCount) {
+        if (!request.hasListDatabases()) {
+            return getShard(request.getDatabase(), shardCount);
+        }
+        int shard = request.getListDatabases().getShard();
+        checkArgument(shard >= 0 && shard < shardCount, "Shard %s is not below the shard count %s", shard, shardCount);
+        return shard;
+    }
+
+    /** Returns the table changes of {@code request}, which hold every block that it carries. */
+    public static List<TableChange> getChanges(Request request) {
+        return request.getCommit().getChangesList();
+    }
+
+    /** Returns the compressed size of the blocks that {@code request} carries. */
+    public static long countBlockBytes(Request request) {
+        long byteCount = 0;
+        for (TableChange change : getChanges(request)) {
+            for (NewBlock block : change.getAddedBlocksList()) {
+                byteCount += block.getData().size();
+            }
+        }
+        return byteCount;
+    }
+
+    /** Returns a copy of {@code request} with {@code mapper} applied to each block, in order. */
+    public static Request.Builder mapBlocks(Request request, UnaryOperator<NewBlock> mapper) {
+        Request.Builder builder = request.toBuilder();
+        if (request.hasCommit()) {
+            for (TableChange.Builder change : builder.getCommitBuilder().getChangesBuilderList()) {
+                for (int index = 0; index < change.getAddedBlocksCount(); index++) {
+                    change.setAddedBlocks(index, mapper.apply(change.getAddedBlocks(index)));
+                }
+            }
+        }
+        return builder;
+    }
+}

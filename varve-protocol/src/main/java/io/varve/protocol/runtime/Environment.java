@@ -1,0 +1,25 @@
+package io.varve.protocol.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The clock, randomness and threads of a process. Logic that uses no other source of these runs unchanged in a
+ * deterministic simulation. Implementations are thread-safe.
+ */
+public interface Environment {
+    /** Returns monotonic time in nanoseconds, from an arbitrary origin. */
+    long nanoTime();
+
+    /** Returns wall-clock time, which may be skewed and may jump. */
+    long currentTimeMillis();
+
+    /** Returns a generator for use on the calling thread. */
+    RandomGenerator getRandom();
+
+    /** Returns an event loop. It may share its thread with other event loops. */
+    EventLoop newEventLoop();
+
+    /** Returns the executor for CPU-bound work that is too long for an event loop. */
+    Executor getBackgroundExecutor();
+}

@@ -1,0 +1,36 @@
+package io.varve.protocol.runtime;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** Operations that {@link CompletableFuture} lacks. */
+public final class Futures {
+    private Futures() {}
+
+    /** Returns the exception that a future wrapped. */
+    public static Throwable unwrapCause(Throwable error) {
+        Throwable cause = error.getCause();
+        boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
+        return isWrapper && cause != null ? unwrapCause(cause) : error;
+    }
+
+    /** Returns a future of all results, in order. It completes when all of {@code futures} are complete. */
+    public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        ignored -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Completes {@code target} with the result or the exception of {@code source}. */
+    public static <T> void propagateResult(CompletableFuture<T> source, CompletableFuture<T> target) {
+        source.whenComplete((result, error) -> {
+            if (error == null) {
+                target.complete(result);
+            } else {
+                target.completeExceptionally(unwrapCause(error));
+            }
+        });
+    }
+}
