@@ -43,7 +43,8 @@ final class S3ObjectStore implements ObjectStore {
                 .sendRequest(() -> requests.createGet(storePrefix + key, range))
                 .thenCompose(response -> response.status() != RANGE_NOT_SATISFIABLE || range instanceof ByteRange.All
                         ? CompletableFuture.completedFuture(response)
-                        : fetchRange(key, range instanceof ByteRange.Slice ? new ByteRange.Suffix(1) : ByteRange.ALL));
+                        : fetchRange(
+                                key, range instanceof ByteRange.Slice ? new ByteRange.Suffix(1) : ByteRange.all()));
     }
 
     @Override

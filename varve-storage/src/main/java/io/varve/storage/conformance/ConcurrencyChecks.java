@@ -1,0 +1,113 @@
+package io.varve.storage.conformance;
+
+import static io.varve.storage.conformance.CheckContext.assertApplied;
+import static io.varve.storage.conformance.CheckContext.assertBytes;
+import static io.varve.storage.conformance.CheckContext.assertEquals;
+import static io.varve.storage.conformance.CheckContext.awaitResult;
+import static io.varve.storage.conformance.CheckContext.generateBytes;
+
+import io.varve.storage.ByteRange;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Checks that overlapping operations on one key are atomic. */
+final class ConcurrencyChecks {
+    static final List<ConformanceCheck> CHECKS = List.of(
+            new ConformanceCheck("racing putIfAbsent calls have one winner", ConcurrencyChecks::checkPutRace),
+            new ConformanceCheck("racing compareAndSwap calls have one winner", ConcurrencyChecks::checkSwapRace),
+            new ConformanceCheck("compareAndSwap does not undo a racing delete", ConcurrencyChecks::checkDeleteRace),
+            new ConformanceCheck("a read during a swap sees one whole version", ConcurrencyChecks::checkAtomicReads));
+
+    private static final int ROUND_COUNT = 20;
+    private static final int THREAD_COUNT = 8;
+    private static final int BODY_BYTES = 64 << 10;
+
+    private ConcurrencyChecks() {}
+
+    private static void checkPutRace(CheckContext context) {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            String name = "object-" + round;
+            assertOneWinner(context, name, bytes -> context.putIfAbsent(name, bytes));
+        }
+    }
+
+    private static void checkSwapRace(CheckContext context) {
+        context.createObject("object", generateBytes(BODY_BYTES));
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            String token = context.readObject("object", ByteRange.all()).token();
+            assertOneWinner(context, "object", bytes -> context.compareAndSwap("object", token, bytes));
+        }
+    }
+
+    private static void assertOneWinner(CheckContext context, String name, Function<ByteBuffer, WriteResult> write) {
+        record Attempt(ByteBuffer bytes, WriteResult result) {}
+        List<Attempt> attempts = runConcurrently(THREAD_COUNT, index -> {
+            ByteBuffer bytes = generateBytes(BODY_BYTES);
+            return new Attempt(bytes, write.apply(bytes));
+        });
+        List<Attempt> winners = attempts.stream()
+                .filter(attempt -> attempt.result() instanceof WriteResult.Applied)
+                .toList();
+        assertEquals("Applied writes among " + THREAD_COUNT, 1, winners.size());
+        context.assertObject(
+                name,
+                winners.get(0).bytes(),
+                assertApplied("Winner", winners.get(0).result()));
+    }
+
+    private static void checkDeleteRace(CheckContext context) {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            String token = context.createObject("object", generateBytes(16));
+            runConcurrently(
+                    2,
+                    index -> index == 0
+                            ? context.compareAndSwap("object", token, generateBytes(16))
+                            : awaitResult(context.store.delete(List.of(context.prefix + "object"))));
+            context.assertAbsent("object");
+        }
+    }
+
+    private static void checkAtomicReads(CheckContext context) {
+        context.createObject("object", generateBytes(BODY_BYTES));
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            StoredObject before = context.readObject("object", ByteRange.all());
+            ByteBuffer bytes = generateBytes(BODY_BYTES + round);
+            CompletableFuture<WriteResult> swap = CompletableFuture.supplyAsync(
+                    () -> context.compareAndSwap("object", before.token(), bytes), task -> new Thread(task).start());
+            boolean sawNewVersion = false;
+            boolean swapCompleted;
+            do {
+                swapCompleted = swap.isDone();
+                StoredObject object = context.readObject("object", ByteRange.all());
+                sawNewVersion |= swapCompleted || !object.token().equals(before.token());
+                assertBytes("Read during a swap", sawNewVersion ? bytes : before.bytes(), object.bytes());
+            } while (!swapCompleted);
+            assertApplied("compareAndSwap", awaitResult(swap));
+        }
+    }
+
+    private static <T> List<T> runConcurrently(int threadCount, IntFunction<T> task) {
+        ExecutorService threads = Executors.newFixedThreadPool(threadCount);
+        Phaser barrier = new Phaser(threadCount);
+        List<CompletableFuture<T>> results = IntStream.range(0, threadCount)
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> {
+                            barrier.arriveAndAwaitAdvance();
+                            return task.apply(index);
+                        },
+                        threads))
+                .toList();
+        threads.shutdown();
+        awaitResult(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)));
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+}
