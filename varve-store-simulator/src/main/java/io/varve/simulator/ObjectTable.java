@@ -1,0 +1,55 @@
+package io.varve.simulator;
+
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The objects of all buckets, sorted by path ({@code bucket/key}). Subclasses decide where the bodies are kept. */
+abstract class ObjectTable implements AutoCloseable {
+    private final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
+    private final LongAdder storedBytes = new LongAdder();
+
+    /** Executes a request, atomically for each key. The future completes when all state that it saw is durable. */
+    abstract CompletableFuture<Response> executeRequest(S3Request request, FaultPlan plan);
+
+    /** Stores an object. The caller keeps its own reference to {@code body}. */
+    abstract void putObject(String path, SlabBody body, long contentHash);
+
+    abstract void deleteObject(String path);
+
+    @Override
+    public abstract void close();
+
+    final @Nullable StoredObject getObject(String path) {
+        return objects.get(path);
+    }
+
+    /** Iterates in path order from {@code firstPath} inclusive. The iterator is not a snapshot. */
+    final Iterator<Map.Entry<String, StoredObject>> iterateFrom(String firstPath) {
+        return objects.tailMap(firstPath, true).entrySet().iterator();
+    }
+
+    final long getObjectCount() {
+        return objects.size();
+    }
+
+    final long getStoredBytes() {
+        return storedBytes.sum();
+    }
+
+    /** Replaces the entry of {@code path}, or removes it if {@code object} is null, and releases the previous body. */
+    final void setEntry(String path, @Nullable StoredObject object) {
+        StoredObject previous = object == null ? objects.remove(path) : objects.put(path, object);
+        if (object != null) {
+            storedBytes.add(object.body().getSize());
+        }
+        if (previous != null) {
+            storedBytes.add(-previous.body().getSize());
+            previous.body().release();
+        }
+    }
+}
