@@ -1,0 +1,292 @@
+package io.varve.protocol.grpc;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.RequestBatch;
+import io.varve.protocol.v1.ResponseBatch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Exchange stream to one address, reopened on demand. Senders append to a queue, and the socket's own event loop
+ * writes whatever has accumulated as one batch. All other state is confined to that event loop.
+ *
+ * <p>A request stays in the queue until the stream is ready, so a failure can tell unsent requests from sent ones.
+ */
+final class Connection {
+    private static final long SWEEP_INTERVAL_MILLIS = 20;
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    /** Bounds the handshake, which keepalive pings do not cover. */
+    private static final long MAX_CONNECT_SWEEPS = 10_000 / SWEEP_INTERVAL_MILLIS;
+
+    private static final long IDLE_TIMEOUT_SECONDS = 300;
+    private static final long MAX_QUEUED_BYTES = 256 << 20;
+    private static final int CALL_OVERHEAD_BYTES = 256;
+
+    private final String address;
+    private final MethodDescriptor<RequestBatch, ResponseBatch> method;
+    private final EventLoop eventLoop;
+    private final Consumer<Connection> idleListener;
+    private final Queue<PendingCall> unsentCalls = new ConcurrentLinkedQueue<>();
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+    private volatile boolean isClosed;
+
+    private final Map<Long, PendingCall> sentCalls = new LinkedHashMap<>();
+    private @Nullable ExchangeStream stream;
+    private boolean isSweepScheduled;
+    private boolean isReconnectDelayed;
+    private boolean wasUsed = true;
+    private long nextCallId;
+
+    Connection(
+            String address,
+            MethodDescriptor<RequestBatch, ResponseBatch> method,
+            EventLoop eventLoop,
+            Consumer<Connection> idleListener) {
+        this.address = address;
+        this.method = method;
+        this.eventLoop = eventLoop;
+        this.idleListener = idleListener;
+        eventLoop.execute(this::closeIfIdle);
+    }
+
+    /** Takes responsibility for completing {@code call}, unless the connection is closed. Thread-safe. */
+    boolean tryEnqueue(PendingCall call) {
+        if (isClosed) {
+            return false;
+        }
+        long queuedBytes = unsentBytes.get();
+        if (queuedBytes >= MAX_QUEUED_BYTES) {
+            call.fail(
+                    FailureCode.UNREACHABLE,
+                    "Send queue for " + address + " holds " + queuedBytes + " bytes; the limit is " + MAX_QUEUED_BYTES);
+            return true;
+        }
+        unsentBytes.addAndGet(getQueuedSize(call));
+        unsentCalls.add(call);
+        if (isClosed) {
+            failUnsentCalls("the connection is closed");
+        } else if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
+            runOnEventLoop(this::flushCalls);
+        }
+        return true;
+    }
+
+    /** Thread-safe. */
+    void close() {
+        isClosed = true;
+        runOnEventLoop(() -> closeStream("the connection is closed"));
+    }
+
+    private void flushCalls() {
+        isFlushScheduled.set(false);
+        if (isClosed || unsentCalls.isEmpty()) {
+            return;
+        }
+        wasUsed = true;
+        scheduleSweep();
+        if (stream == null && !isReconnectDelayed) {
+            openStream();
+        }
+        while (stream != null && stream.call.isReady() && !unsentCalls.isEmpty()) {
+            stream.call.sendMessage(takeBatch());
+        }
+    }
+
+    private RequestBatch takeBatch() {
+        RequestBatch.Builder batch = RequestBatch.newBuilder();
+        long batchBytes = 0;
+        PendingCall call;
+        while (batchBytes < GrpcSettings.TARGET_BATCH_BYTES && (call = unsentCalls.poll()) != null) {
+            sentCalls.put(nextCallId, call);
+            batch.addCallIds(nextCallId++).addRequests(call.request);
+            batchBytes += getQueuedSize(call);
+        }
+        unsentBytes.addAndGet(-batchBytes);
+        return batch.build();
+    }
+
+    /** Uses a new channel each time, because a failed channel would wait a second or more before it reconnects. */
+    private void openStream() {
+        ManagedChannel channel;
+        try {
+            HostAndPort target = HostAndPort.fromString(address);
+            channel = NettyChannelBuilder.forAddress(target.getHost(), target.getPort())
+                    .eventLoopGroup(eventLoop)
+                    .channelType(GrpcSettings.CHANNEL_TYPE)
+                    .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                    .directExecutor()
+                    .usePlaintext()
+                    .disableRetry()
+                    .disableServiceConfigLookUp()
+                    .flowControlWindow(GrpcSettings.FLOW_CONTROL_WINDOW_BYTES)
+                    .maxInboundMessageSize(GrpcSettings.MAX_MESSAGE_BYTES)
+                    .keepAliveTime(GrpcSettings.KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                    .keepAliveTimeout(GrpcSettings.KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                    .build();
+        } catch (IllegalArgumentException | IllegalStateException e) {
+            failUnsentCalls("the address is not HOST:PORT");
+            return;
+        }
+        ExchangeStream newStream = new ExchangeStream(channel);
+        stream = newStream;
+        newStream.call.start(newStream, new Metadata());
+        newStream.call.request(Integer.MAX_VALUE);
+    }
+
+    private void closeStream(String reason) {
+        ExchangeStream closedStream = stream;
+        stream = null;
+        if (closedStream != null) {
+            closedStream.channel.shutdownNow();
+        }
+        isReconnectDelayed = true;
+        List<PendingCall> lostCalls = List.copyOf(sentCalls.values());
+        sentCalls.clear();
+        failUnsentCalls(reason);
+        lostCalls.forEach(
+                call -> call.fail(FailureCode.CONNECTION_LOST, "Lost the connection to " + address + ": " + reason));
+    }
+
+    /** Thread-safe. */
+    private void failUnsentCalls(String reason) {
+        // Callbacks may enqueue again, so they run after the queue is drained.
+        List<PendingCall> calls = new ArrayList<>();
+        for (PendingCall call = unsentCalls.poll(); call != null; call = unsentCalls.poll()) {
+            unsentBytes.addAndGet(-getQueuedSize(call));
+            calls.add(call);
+        }
+        calls.forEach(call -> call.fail(FailureCode.UNREACHABLE, "Cannot reach " + address + ": " + reason));
+    }
+
+    private void scheduleSweep() {
+        if (!isSweepScheduled) {
+            isSweepScheduled = true;
+            eventLoop.schedule(this::sweepCalls, SWEEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Expires calls in bulk, which is cheaper than a timer for each, and paces reconnection. */
+    private void sweepCalls() {
+        isSweepScheduled = false;
+        isReconnectDelayed = false;
+        for (PendingCall call : removeExpiredCalls(unsentCalls)) {
+            unsentBytes.addAndGet(-getQueuedSize(call));
+            call.fail(
+                    FailureCode.UNREACHABLE,
+                    "Cannot reach " + address + ": the connection was not ready before the timeout");
+        }
+        for (PendingCall call : removeExpiredCalls(sentCalls.values())) {
+            call.fail(FailureCode.TIMEOUT, "No response from " + address + " before the timeout");
+        }
+        if (stream != null && !stream.wasReady && ++stream.connectSweepCount > MAX_CONNECT_SWEEPS) {
+            closeStream("the handshake timed out");
+        }
+        flushCalls();
+        if (!sentCalls.isEmpty()) {
+            scheduleSweep();
+        }
+    }
+
+    private static List<PendingCall> removeExpiredCalls(Collection<PendingCall> calls) {
+        long nowNanos = System.nanoTime();
+        List<PendingCall> expiredCalls = new ArrayList<>();
+        calls.removeIf(call -> call.isExpired(nowNanos) && expiredCalls.add(call));
+        return expiredCalls;
+    }
+
+    private void closeIfIdle() {
+        if (isClosed) {
+            return;
+        }
+        if (wasUsed || !sentCalls.isEmpty() || !unsentCalls.isEmpty()) {
+            wasUsed = false;
+            eventLoop.schedule(this::closeIfIdle, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } else {
+            idleListener.accept(this);
+            close();
+        }
+    }
+
+    private void runOnEventLoop(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException e) {
+            failUnsentCalls("the transport is closed");
+        }
+    }
+
+    private static int getQueuedSize(PendingCall call) {
+        return call.request.getSerializedSize() + CALL_OVERHEAD_BYTES;
+    }
+
+    private final class ExchangeStream extends ClientCall.Listener<ResponseBatch> {
+        final ManagedChannel channel;
+        final ClientCall<RequestBatch, ResponseBatch> call;
+        boolean wasReady;
+        int connectSweepCount;
+
+        ExchangeStream(ManagedChannel channel) {
+            this.channel = channel;
+            call = channel.newCall(method, CallOptions.DEFAULT);
+        }
+
+        @Override
+        public void onReady() {
+            runOnEventLoop(() -> {
+                wasReady = true;
+                flushCalls();
+            });
+        }
+
+        @Override
+        public void onMessage(ResponseBatch batch) {
+            if (!eventLoop.inEventLoop()) {
+                runOnEventLoop(() -> onMessage(batch));
+                return;
+            }
+            call.request(1);
+            for (int index = 0; index < batch.getResponsesCount(); index++) {
+                PendingCall answeredCall = sentCalls.remove(batch.getCallIds(index));
+                if (answeredCall != null) {
+                    answeredCall.complete(batch.getResponses(index));
+                }
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            Throwable cause = status.getCause();
+            String detail = cause == null
+                    ? status.getDescription()
+                    : Throwables.getRootCause(cause).getMessage();
+            runOnEventLoop(() -> {
+                if (stream == this) {
+                    closeStream(detail == null ? "gRPC status " + status.getCode() : detail);
+                }
+            });
+        }
+    }
+}

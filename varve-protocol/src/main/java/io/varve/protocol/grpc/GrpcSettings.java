@@ -1,0 +1,34 @@
+package io.varve.protocol.grpc;
+
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.varve.protocol.Limits;
+
+/** The settings that both ends of an Exchange stream share. */
+public final class GrpcSettings {
+    public static final Class<? extends Channel> CHANNEL_TYPE = NioSocketChannel.class;
+    public static final Class<? extends ServerChannel> SERVER_CHANNEL_TYPE = NioServerSocketChannel.class;
+
+    /** A batch takes no further message once it has this size. */
+    public static final int TARGET_BATCH_BYTES = 128 << 10;
+
+    /** Leaves room for the rest of a batch and for the context that a forwarding node adds. */
+    public static final int MAX_MESSAGE_BYTES = Limits.MAX_REQUEST_BYTES + (8 << 20);
+
+    public static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+    public static final long KEEPALIVE_SECONDS = 10;
+
+    private GrpcSettings() {}
+
+    /** Returns daemon threads that start on first use. */
+    public static EventLoopGroup newEventLoopGroup(String name, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+}

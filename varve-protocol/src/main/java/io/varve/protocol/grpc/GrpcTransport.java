@@ -1,0 +1,106 @@
+package io.varve.protocol.grpc;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.varve.protocol.Requests;
+import io.varve.protocol.Transport;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PeerGrpc;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RequestBatch;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.ResponseBatch;
+import io.varve.protocol.v1.VarveGrpc;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Multiplexes requests over long-lived Exchange streams. Each address has a connection for each traffic class, so that
+ * large blocks delay neither small commits nor probes. Futures complete on network threads, which must not block.
+ */
+public final class GrpcTransport implements Transport {
+    private enum TrafficClass {
+        /** Probes, whose delay would be mistaken for a node failure. */
+        CONTROL,
+        SMALL,
+        BULK
+    }
+
+    private record ConnectionKey(String address, TrafficClass trafficClass) {}
+
+    private static final int MAX_CONTROL_REQUEST_BYTES = 8 << 10;
+    private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
+    private static final int MAX_THREAD_COUNT = 4;
+
+    private final MethodDescriptor<RequestBatch, ResponseBatch> method;
+    private final EventLoopGroup eventLoops;
+    private final Map<ConnectionKey, Connection> connections = new ConcurrentHashMap<>();
+    // Guarded by this.
+    private boolean isClosed;
+
+    private GrpcTransport(String name, MethodDescriptor<RequestBatch, ResponseBatch> method) {
+        this.method = method;
+        eventLoops = GrpcSettings.newEventLoopGroup(
+                name, Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+    }
+
+    /** Returns a transport to the public service. */
+    public static GrpcTransport forClient() {
+        return new GrpcTransport("varve-client-rpc", VarveGrpc.getExchangeMethod());
+    }
+
+    /** Returns a transport to the service between nodes. */
+    public static GrpcTransport forPeer() {
+        return new GrpcTransport("varve-peer-rpc", PeerGrpc.getExchangeMethod());
+    }
+
+    @Override
+    public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
+        PendingCall call = new PendingCall(request, timeoutNanos);
+        ConnectionKey key = new ConnectionKey(address, classifyRequest(request));
+        Connection connection = connections.get(key);
+        while (connection == null || !connection.tryEnqueue(call)) {
+            connection = openConnection(key, connection);
+            if (connection == null) {
+                call.fail(FailureCode.UNREACHABLE, "Cannot send to " + address + ": the transport is closed");
+                break;
+            }
+        }
+        return call;
+    }
+
+    /** Fails pending requests and releases the connections and threads, without waiting for that. */
+    @Override
+    public synchronized void close() {
+        if (!isClosed) {
+            isClosed = true;
+            connections.values().forEach(Connection::close);
+            // The quiet period lets gRPC finish closing its channels on these threads.
+            eventLoops.shutdownGracefully(200, 5000, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private synchronized @Nullable Connection openConnection(ConnectionKey key, @Nullable Connection closedConnection) {
+        if (isClosed) {
+            return null;
+        }
+        connections.remove(key, closedConnection);
+        return connections.computeIfAbsent(
+                key,
+                ignored -> new Connection(
+                        key.address(), method, eventLoops.next(), idle -> connections.remove(key, idle)));
+    }
+
+    private static TrafficClass classifyRequest(Request request) {
+        int size = request.getSerializedSize();
+        if (size > MAX_SMALL_REQUEST_BYTES || (request.hasReadBlock() && !request.hasInternal())) {
+            return TrafficClass.BULK;
+        }
+        return size <= MAX_CONTROL_REQUEST_BYTES && Requests.getKind(request) == Requests.Kind.NODE
+                ? TrafficClass.CONTROL
+                : TrafficClass.SMALL;
+    }
+}

@@ -1,0 +1,161 @@
+package io.varve.server.rpc;
+
+import com.google.common.base.Throwables;
+import io.grpc.Server;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.grpc.stub.ServerCalls;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.grpc.GrpcSettings;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PeerGrpc;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RequestBatch;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.ResponseBatch;
+import io.varve.protocol.v1.VarveGrpc;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the Varve and Peer services, with gRPC health and reflection. The handler runs on network threads. */
+public final class RpcServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
+    private static final int MAX_THREAD_COUNT = 8;
+    private static final int MAX_STREAMS_PER_CONNECTION = 128;
+    private static final long DRAIN_TIMEOUT_SECONDS = 2;
+    /** Long enough for a paused worker to keep its connection. */
+    private static final long CLIENT_KEEPALIVE_SECONDS = 120;
+
+    private final Set<ServerExchange> exchanges = ConcurrentHashMap.newKeySet();
+    private final HealthStatusManager health = new HealthStatusManager();
+    private final EventLoopGroup eventLoops;
+    private final Server server;
+    private volatile boolean isClosing;
+
+    private RpcServer(InetSocketAddress address, RequestHandler handler) {
+        RequestHandler peerHandler = request -> invokeHandler(handler, request);
+        RequestHandler publicHandler = request -> request.hasInternal() || request.hasPeer()
+                ? CompletableFuture.completedFuture(Failures.newResponse(
+                        FailureCode.INVALID_ARGUMENT, "Request.internal and Request.peer are valid only between nodes"))
+                : peerHandler.handle(request);
+        eventLoops = GrpcSettings.newEventLoopGroup(
+                "varve-server-rpc",
+                Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        server = NettyServerBuilder.forAddress(address)
+                .bossEventLoopGroup(eventLoops)
+                .workerEventLoopGroup(eventLoops)
+                .channelType(GrpcSettings.SERVER_CHANNEL_TYPE)
+                .directExecutor()
+                .flowControlWindow(GrpcSettings.FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(GrpcSettings.MAX_MESSAGE_BYTES)
+                .maxConcurrentCallsPerConnection(MAX_STREAMS_PER_CONNECTION)
+                .permitKeepAliveTime(GrpcSettings.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
+                .keepAliveTime(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .addService(ServerServiceDefinition.builder(VarveGrpc.getServiceDescriptor())
+                        .addMethod(VarveGrpc.getExecuteMethod(), newExecuteHandler(publicHandler))
+                        .addMethod(VarveGrpc.getExchangeMethod(), newExchangeHandler(publicHandler))
+                        .build())
+                .addService(ServerServiceDefinition.builder(PeerGrpc.getServiceDescriptor())
+                        .addMethod(PeerGrpc.getExchangeMethod(), newExchangeHandler(peerHandler))
+                        .build())
+                .addService(health.getHealthService())
+                .addService(ProtoReflectionServiceV1.newInstance())
+                .build();
+    }
+
+    /** Listens on {@code address}, or throws {@link UncheckedIOException}. Port zero selects a free port. */
+    public static RpcServer start(InetSocketAddress address, RequestHandler handler) {
+        RpcServer rpcServer = new RpcServer(address, handler);
+        try {
+            rpcServer.server.start();
+        } catch (IOException e) {
+            rpcServer.close();
+            throw new UncheckedIOException(
+                    "Cannot listen on " + address.getHostString() + ":" + address.getPort() + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+        return rpcServer;
+    }
+
+    public int getPort() {
+        return server.getPort();
+    }
+
+    /** Refuses new requests, waits up to two seconds to send the responses to earlier ones, and disconnects. */
+    @Override
+    public void close() {
+        isClosing = true;
+        health.enterTerminalState();
+        server.shutdown();
+        exchanges.forEach(ServerExchange::drain);
+        try {
+            server.awaitTermination(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        server.shutdownNow();
+        eventLoops
+                .shutdownGracefully(0, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private ServerCallHandler<RequestBatch, ResponseBatch> newExchangeHandler(RequestHandler handler) {
+        return (call, headers) -> {
+            ServerExchange exchange = new ServerExchange(call, handler, findCurrentEventLoop(), exchanges::remove);
+            exchanges.add(exchange);
+            exchange.start();
+            if (isClosing) {
+                exchange.drain();
+            }
+            return exchange;
+        };
+    }
+
+    private static ServerCallHandler<Request, Response> newExecuteHandler(RequestHandler handler) {
+        return ServerCalls.asyncUnaryCall(
+                (request, observer) -> handler.handle(request).thenAccept(response -> {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                }));
+    }
+
+    /** With a direct executor, gRPC starts a call and delivers its events on the connection's event loop. */
+    private Executor findCurrentEventLoop() {
+        for (var eventLoop : eventLoops) {
+            if (eventLoop.inEventLoop()) {
+                return eventLoop;
+            }
+        }
+        throw new IllegalStateException("Call started outside the event loops, on " + Thread.currentThread());
+    }
+
+    /** Keeps a defect in one request from failing the other requests of its stream. */
+    private static CompletableFuture<Response> invokeHandler(RequestHandler handler, Request request) {
+        try {
+            return handler.handle(request).exceptionally(RpcServer::reportHandlerError);
+        } catch (RuntimeException e) {
+            return CompletableFuture.completedFuture(reportHandlerError(e));
+        }
+    }
+
+    private static Response reportHandlerError(Throwable error) {
+        LOGGER.error("Request handler failed", error);
+        return Failures.newResponse(FailureCode.INTERNAL, "Request handler failed: " + Futures.unwrapCause(error));
+    }
+}
