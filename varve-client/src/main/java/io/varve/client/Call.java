@@ -1,0 +1,87 @@
+package io.varve.client;
+
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+
+/** A started read or mutation, from which the blocking and the asynchronous form of a method take their result. */
+final class Call<T> {
+    /** The pending response to a request. */
+    interface Operation {
+        /** Returns a future that may complete on a transport thread and never fails. */
+        CompletableFuture<Response> getResponse();
+
+        /** Stops re-sending and completes the response with what is known now. */
+        void abort(String reason);
+
+        VarveException toException(Failure failure);
+    }
+
+    private final Operation operation;
+    private final Function<Response, T> decoder;
+    private final Executor callbackExecutor;
+
+    Call(Operation operation, Function<Response, T> decoder, Executor callbackExecutor) {
+        this.operation = operation;
+        this.decoder = decoder;
+        this.callbackExecutor = callbackExecutor;
+    }
+
+    /** Blocks for the result. It needs no callback thread, so a callback may call it. */
+    T awaitResult() {
+        try {
+            return decodeResponse(operation.getResponse().get());
+        } catch (InterruptedException e) {
+            operation.abort("The calling thread was interrupted");
+            Thread.currentThread().interrupt();
+            return decodeResponse(operation.getResponse().join());
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("Response future failed", e);
+        }
+    }
+
+    CompletableFuture<T> toFuture() {
+        ResultFuture future = new ResultFuture();
+        operation.getResponse().thenAccept(response -> {
+            try {
+                callbackExecutor.execute(() -> future.deliverResponse(response));
+            } catch (RejectedExecutionException e) {
+                // An executor's error in place of the result would misreport a commit (P3).
+                future.deliverResponse(response);
+            }
+        });
+        return future;
+    }
+
+    private T decodeResponse(Response response) {
+        if (response.hasFailure()) {
+            throw operation.toException(response.getFailure());
+        }
+        return decoder.apply(response);
+    }
+
+    private final class ResultFuture extends CompletableFuture<T> {
+        /** A CancellationException would hide whether a mutation took effect, so it ends with its outcome (R11). */
+        @Override
+        public boolean cancel(boolean mayInterruptIfRunning) {
+            boolean isCancelled = operation instanceof ReadOperation && super.cancel(mayInterruptIfRunning);
+            operation.abort("The call was cancelled");
+            if (!isDone()) {
+                deliverResponse(operation.getResponse().join());
+            }
+            return isCancelled;
+        }
+
+        void deliverResponse(Response response) {
+            try {
+                complete(decodeResponse(response));
+            } catch (RuntimeException | Error e) {
+                completeExceptionally(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.varve.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.RequestValidator;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TablesUnchanged;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Collects changes to any number of tables, and commits them atomically as one version. A table is created when a
+ * commit first names it. Without a precondition, the commit is applied to whatever version is the latest.
+ *
+ * <p>A builder is not thread-safe and commits once. It copies every array that it is given.
+ */
+public final class CommitBuilder {
+    private final Database database;
+    private final Request.Builder request = Request.newBuilder();
+    private final Commit.Builder commit = Commit.newBuilder();
+    private final Map<String, TableChange.Builder> changes = new LinkedHashMap<>();
+    private boolean isStarted;
+
+    CommitBuilder(Database database) {
+        this.database = database;
+    }
+
+    /** Appends a block to {@code table}. The calling thread compresses it. */
+    public CommitBuilder addBlock(String table, byte[] content) {
+        getChange(table).addAddedBlocks(BlockCodec.compressBlock(content));
+        return this;
+    }
+
+    /** Appends a block with opaque {@code metadata} that listings return, such as a row count. */
+    public CommitBuilder addBlock(String table, byte[] content, byte[] metadata) {
+        getChange(table).addAddedBlocks(BlockCodec.compressBlock(content).setMetadata(ByteString.copyFrom(metadata)));
+        return this;
+    }
+
+    /** Removes a block. The commit is refused unless the latest version contains it. */
+    public CommitBuilder removeBlock(String table, long blockId) {
+        getChange(table).addRemovedBlockIds(blockId);
+        return this;
+    }
+
+    /** Replaces the opaque metadata of {@code table}, such as a schema. */
+    public CommitBuilder setTableMetadata(String table, byte[] metadata) {
+        getChange(table).setMetadata(ByteString.copyFrom(metadata));
+        return this;
+    }
+
+    /** Removes all blocks that {@code table} had before this commit. */
+    public CommitBuilder truncateTable(String table) {
+        getChange(table).setTruncate(true);
+        return this;
+    }
+
+    /** Removes {@code table}. Earlier versions keep it. */
+    public CommitBuilder dropTable(String table) {
+        getChange(table).setDrop(true);
+        return this;
+    }
+
+    /** Requires that the database is exactly at {@code version}. */
+    public CommitBuilder expectVersion(long version) {
+        checkState(!commit.hasExpectedVersion(), "expectVersion was already set to %s", commit.getExpectedVersion());
+        commit.setExpectedVersion(version);
+        return this;
+    }
+
+    /** Requires that none of {@code tables} changed after {@code sinceVersion}. */
+    public CommitBuilder expectTablesUnchanged(long sinceVersion, String... tables) {
+        checkState(!commit.hasTablesUnchanged(), "expectTablesUnchanged was already set");
+        checkArgument(tables.length > 0, "tables is empty");
+        commit.setTablesUnchanged(
+                TablesUnchanged.newBuilder().setSinceVersion(sinceVersion).addAllTables(List.of(tables)));
+        return this;
+    }
+
+    /** Requires that {@code table} has {@code metadata}. An absent table has empty metadata. */
+    public CommitBuilder expectTableMetadata(String table, byte[] metadata) {
+        getChange(table).setExpectedMetadata(ByteString.copyFrom(metadata));
+        return this;
+    }
+
+    /**
+     * Names the job, so that it commits at most once in this database however many workers run it. A later commit with
+     * the same key and content returns the first one's result. Keys never expire.
+     *
+     * @throws IllegalArgumentException if {@code key} is empty, exceeds 255 bytes or has a control character
+     */
+    public CommitBuilder idempotencyKey(String key) {
+        RequestValidator.validateName("Idempotency key", key);
+        request.setIdempotencyKey(key);
+        return this;
+    }
+
+    /** Replaces the generated request id with one that the caller saved, so that another process can re-send it. */
+    public CommitBuilder requestId(RequestId requestId) {
+        request.setRequestId(requestId.toString());
+        return this;
+    }
+
+    /** Sets the message that the history shows. */
+    public CommitBuilder message(String message) {
+        commit.setMessage(message);
+        return this;
+    }
+
+    /**
+     * Commits the changes, and returns once the version is durable.
+     *
+     * @throws RejectedException if the commit had no effect; {@link VersionConflictException} for a precondition
+     * @throws UncertainOutcomeException if the commit may have taken effect
+     * @throws AlreadyCommittedException if the idempotency key was committed with other content
+     * @throws RequestIdReusedException if the request id was used with other arguments
+     */
+    public CommitResult commit() {
+        return startCommit().awaitResult();
+    }
+
+    public CompletableFuture<CommitResult> commitAsync() {
+        return startCommit().toFuture();
+    }
+
+    private Call<CommitResult> startCommit() {
+        checkState(!isStarted, "This builder has already committed; call Database.newCommit for another commit");
+        isStarted = true;
+        changes.values().forEach(commit::addChanges);
+        return database.startMutation(request.setCommit(commit), CommitResult::fromResponse);
+    }
+
+    private TableChange.Builder getChange(String table) {
+        return changes.computeIfAbsent(table, name -> TableChange.newBuilder().setTable(name));
+    }
+}

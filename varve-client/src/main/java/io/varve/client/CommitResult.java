@@ -1,0 +1,30 @@
+package io.varve.client;
+
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.Response;
+import java.time.Instant;
+
+/**
+ * The version that a mutation made.
+ *
+ * @param requestId the id of the request that made the version, or empty if it had only an idempotency key
+ * @param replayed whether the result was recorded for an earlier attempt or an earlier call
+ * @param firstBlockId the id of the first added block. Ids are consecutive: tables in the order in which the commit
+ *     first named them, and each table's blocks in the order of addition
+ */
+public record CommitResult(
+        long version, Instant commitTime, String requestId, boolean replayed, long firstBlockId, int addedBlockCount) {
+    static CommitResult fromResponse(Response response) {
+        return fromReceipt(response.getReceipt(), response.getReplayed());
+    }
+
+    static CommitResult fromReceipt(CommitReceipt receipt, boolean replayed) {
+        return new CommitResult(
+                receipt.getVersion(),
+                Instant.ofEpochMilli(receipt.getCommitTimeMs()),
+                receipt.getRequestId(),
+                replayed,
+                receipt.getFirstBlockId(),
+                receipt.getAddedBlockCount());
+    }
+}

@@ -1,0 +1,141 @@
+package io.varve.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.protocol.v1.GetOutcome;
+import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.ListHistory;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
+import io.varve.protocol.v1.Response;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A thread-safe handle to a database name. {@link VarveClient} describes errors and asynchronous calls. */
+public final class Database {
+    private final Dispatcher dispatcher;
+    private final String name;
+
+    Database(Dispatcher dispatcher, String name) {
+        this.dispatcher = dispatcher;
+        this.name = name;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public CommitBuilder newCommit() {
+        return new CommitBuilder(this);
+    }
+
+    /** Returns the latest version, which includes every commit acknowledged before this call (P1). */
+    public Snapshot getSnapshot() {
+        return startGetSnapshot(GetSnapshot.newBuilder()).awaitResult();
+    }
+
+    /** Returns {@code version}, or throws {@link NotFoundException}. */
+    public Snapshot getSnapshot(long version) {
+        return startGetSnapshot(GetSnapshot.newBuilder().setVersion(checkVersion(version)))
+                .awaitResult();
+    }
+
+    /** Returns the newest version committed at or before {@code time}, or throws {@link NotFoundException}. */
+    public Snapshot getSnapshot(Instant time) {
+        return startGetSnapshot(GetSnapshot.newBuilder().setAsOfTimeMs(time.toEpochMilli()))
+                .awaitResult();
+    }
+
+    public CompletableFuture<Snapshot> getSnapshotAsync() {
+        return startGetSnapshot(GetSnapshot.newBuilder()).toFuture();
+    }
+
+    public CompletableFuture<Snapshot> getSnapshotAsync(long version) {
+        return startGetSnapshot(GetSnapshot.newBuilder().setVersion(checkVersion(version)))
+                .toFuture();
+    }
+
+    public CompletableFuture<Snapshot> getSnapshotAsync(Instant time) {
+        return startGetSnapshot(GetSnapshot.newBuilder().setAsOfTimeMs(time.toEpochMilli()))
+                .toFuture();
+    }
+
+    /** Lists all versions, newest first. */
+    public Listing<VersionInfo> listHistory() {
+        return newHistoryListing(ListHistory.newBuilder());
+    }
+
+    /** Lists an inclusive range of versions, newest first. */
+    public Listing<VersionInfo> listHistory(long minVersion, long maxVersion) {
+        return newHistoryListing(ListHistory.newBuilder()
+                .setMinVersion(checkVersion(minVersion))
+                .setMaxVersion(checkVersion(maxVersion)));
+    }
+
+    /** Lists {@code minVersion} and all later versions, oldest first. */
+    public Listing<VersionInfo> listHistoryFrom(long minVersion) {
+        return newHistoryListing(
+                ListHistory.newBuilder().setMinVersion(checkVersion(minVersion)).setOldestFirst(true));
+    }
+
+    /**
+     * Looks up a mutation without changing anything, so {@link Outcome.State#NOT_FOUND} is not final.
+     *
+     * @throws UncertainOutcomeException if the request id is older than the ledger's retention
+     */
+    public Outcome getOutcome(RequestIdentity request) {
+        return startGetOutcome(request).awaitResult();
+    }
+
+    public CompletableFuture<Outcome> getOutcomeAsync(RequestIdentity request) {
+        return startGetOutcome(request).toFuture();
+    }
+
+    /**
+     * Returns the final outcome of a mutation. If it has not taken effect, this ensures that it never will. A new call
+     * can then use the same idempotency key, but not the same request id.
+     *
+     * @throws UncertainOutcomeException if no leader answers, or the request id is older than the ledger's retention
+     */
+    public Outcome resolve(RequestIdentity request) {
+        return startResolve(request).awaitResult();
+    }
+
+    public CompletableFuture<Outcome> resolveAsync(RequestIdentity request) {
+        return startResolve(request).toFuture();
+    }
+
+    <T> Call<T> startRead(Request.Builder request, Function<Response, T> decoder) {
+        return dispatcher.startRead(request.setDatabase(name).build(), decoder);
+    }
+
+    <T> Call<T> startMutation(Request.Builder request, Function<Response, T> decoder) {
+        return dispatcher.startMutation(request.setDatabase(name), decoder);
+    }
+
+    private Call<Snapshot> startGetSnapshot(GetSnapshot.Builder selector) {
+        return startRead(
+                Request.newBuilder().setGetSnapshot(selector), response -> new Snapshot(this, response.getSnapshot()));
+    }
+
+    private Listing<VersionInfo> newHistoryListing(ListHistory.Builder query) {
+        return new Listing<>(PageSources.listHistory(this, query.build()));
+    }
+
+    private Call<Outcome> startGetOutcome(RequestIdentity request) {
+        return startRead(
+                request.copyTo(Request.newBuilder()).setGetOutcome(GetOutcome.getDefaultInstance()),
+                Outcome::fromResponse);
+    }
+
+    private Call<Outcome> startResolve(RequestIdentity request) {
+        return startMutation(
+                request.copyTo(Request.newBuilder()).setResolve(Resolve.getDefaultInstance()), Outcome::fromResponse);
+    }
+
+    private static long checkVersion(long version) {
+        checkArgument(version >= 0, "Version %s is negative", version);
+        return version;
+    }
+}

@@ -1,0 +1,161 @@
+package io.varve.client;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.RequestValidator;
+import io.varve.protocol.Transport;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The one path for reads and the one path for mutations, and the state that their calls share. */
+final class Dispatcher {
+    /** The settings of {@link VarveClient.Builder} that calls use. */
+    record Options(
+            List<String> endpoints,
+            Duration timeout,
+            Duration connectTimeout,
+            long maxPendingBytes,
+            @Nullable RequestHandler readFallback) {}
+
+    /** An estimate of the heap that a pending call uses besides its request. */
+    private static final int CALL_OVERHEAD_BYTES = 1024;
+
+    private final Options options;
+    private final Environment environment;
+    private final Executor callbackExecutor;
+    private final Poller poller;
+    private final Router router;
+    private final RetryPolicy retryPolicy;
+    private final LogPositionFetcher logPositionFetcher;
+    private final ClientCounters.Recorder counters = new ClientCounters.Recorder();
+    private final AtomicLong pendingBytes = new AtomicLong();
+
+    Dispatcher(Options options, Environment environment, Transport transport, Executor callbackExecutor) {
+        this.options = options;
+        this.environment = environment;
+        this.callbackExecutor = callbackExecutor;
+        ShardMap shardMap = new ShardMap(options.endpoints());
+        EventLoop eventLoop = environment.newEventLoop();
+        poller = new Poller(environment);
+        router = new Router(shardMap, transport, options.readFallback(), poller, eventLoop);
+        retryPolicy = new RetryPolicy(environment);
+        logPositionFetcher = new LogPositionFetcher(shardMap, eventLoop, this::sendWithRetries);
+    }
+
+    <T> Call<T> startRead(Request request, Function<Response, T> decoder) {
+        RetryLoop retryLoop = newRetryLoop(request, computeDeadline());
+        Response localFailure = admitCall(request, retryLoop.getResponse());
+        if (localFailure == null) {
+            retryLoop.start();
+        } else {
+            retryLoop.finish(localFailure);
+        }
+        return new Call<>(new ReadOperation(request, retryLoop), decoder, callbackExecutor);
+    }
+
+    /** Starts a mutation, under a new request id unless {@code builder} has the caller's. */
+    <T> Call<T> startMutation(Request.Builder builder, Function<Response, T> decoder) {
+        boolean hasCallerId = !builder.getRequestId().isEmpty();
+        Request request = (hasCallerId ? builder : builder.setRequestId(generateRequestId())).build();
+        MutationOperation operation = new MutationOperation(this, request, hasCallerId);
+        operation.start(admitCall(request, operation.getResponse()));
+        return new Call<>(operation, decoder, callbackExecutor);
+    }
+
+    /** Reserves memory for {@code request} until {@code response} completes, or returns why it must not be sent. */
+    private @Nullable Response admitCall(Request request, CompletableFuture<Response> response) {
+        counters.calls.increment();
+        Response violation = findViolation(request);
+        if (violation != null) {
+            return violation;
+        }
+        long byteCount = (long) request.getSerializedSize() + CALL_OVERHEAD_BYTES;
+        long previousBytes = pendingBytes.getAndAdd(byteCount);
+        response.thenRun(() -> pendingBytes.addAndGet(-byteCount));
+        if (previousBytes >= options.maxPendingBytes()) {
+            return Failures.newResponse(
+                    FailureCode.OVERLOADED,
+                    "Pending calls of this client hold " + previousBytes + " bytes; maxPendingBytes is "
+                            + options.maxPendingBytes());
+        }
+        return null;
+    }
+
+    static @Nullable Response findViolation(Request request) {
+        try {
+            RequestValidator.validateRequest(request);
+            return null;
+        } catch (IllegalArgumentException e) {
+            return Failures.newResponse(FailureCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private CompletableFuture<Response> sendWithRetries(Request request) {
+        RetryLoop retryLoop = newRetryLoop(request, computeDeadline());
+        retryLoop.start();
+        return retryLoop.getResponse();
+    }
+
+    RetryLoop newRetryLoop(Request request, long deadlineNanos) {
+        return new RetryLoop(this, router, retryPolicy, request, deadlineNanos);
+    }
+
+    CompletableFuture<Response> fetchLogPosition(String database) {
+        return logPositionFetcher.fetchLogPosition(database);
+    }
+
+    String generateRequestId() {
+        return RequestId.generate(environment.currentTimeMillis(), environment.getRandom())
+                .toString();
+    }
+
+    long computeDeadline() {
+        // The poller's clock lags by up to one interval.
+        return poller.getTimeNanos() + Poller.INTERVAL_NANOS + options.timeout().toNanos();
+    }
+
+    boolean isConnectTimeoutExceeded(long deadlineNanos) {
+        return !router.hasConnected()
+                && poller.getTimeNanos()
+                        >= deadlineNanos
+                                - options.timeout().toNanos()
+                                + options.connectTimeout().toNanos();
+    }
+
+    Duration getTimeout() {
+        return options.timeout();
+    }
+
+    Poller getPoller() {
+        return poller;
+    }
+
+    void recordResend() {
+        counters.resends.increment();
+    }
+
+    void recordOutcome(Response response) {
+        if (response.getReplayed()) {
+            counters.replayedResults.increment();
+        }
+        if (response.hasFailure() && response.getFailure().getOutcomeClass() == OutcomeClass.UNCERTAIN) {
+            counters.uncertainOutcomes.increment();
+        }
+    }
+
+    ClientCounters getCounters() {
+        return counters.getCounters();
+    }
+}

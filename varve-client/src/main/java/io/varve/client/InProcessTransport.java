@@ -1,0 +1,18 @@
+package io.varve.client;
+
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Transport;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes every request to one handler. The client's own deadline bounds the wait. */
+record InProcessTransport(RequestHandler handler) implements Transport {
+    @Override
+    public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
+        return handler.handle(request);
+    }
+
+    @Override
+    public void close() {}
+}

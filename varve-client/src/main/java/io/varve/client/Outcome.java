@@ -1,0 +1,37 @@
+package io.varve.client;
+
+import io.varve.protocol.v1.OutcomeReport;
+import io.varve.protocol.v1.Response;
+import java.util.Optional;
+
+/**
+ * What the ledger records about a mutation.
+ *
+ * @param commit the version that a committed mutation made
+ * @param refusal the error of a refused mutation
+ */
+public record Outcome(State state, Optional<CommitResult> commit, Optional<RejectedException> refusal) {
+    /** Whether the mutation took effect. */
+    public enum State {
+        /** Nothing is recorded. The request may still arrive and execute. */
+        NOT_FOUND,
+        COMMITTED,
+        /** The leader refused the request. It had no effect and never will. */
+        REFUSED,
+        /** The request id was cancelled or the key was fenced. No earlier attempt had an effect or ever will. */
+        CANCELLED
+    }
+
+    static Outcome fromResponse(Response response) {
+        OutcomeReport report = response.getOutcome();
+        Response recorded = report.getResponse();
+        return new Outcome(
+                State.valueOf(report.getState().name()),
+                recorded.hasReceipt()
+                        ? Optional.of(CommitResult.fromReceipt(recorded.getReceipt(), true))
+                        : Optional.empty(),
+                recorded.hasFailure()
+                        ? Optional.of(RejectedException.fromFailure(recorded.getFailure()))
+                        : Optional.empty());
+    }
+}

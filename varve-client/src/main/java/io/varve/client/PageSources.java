@@ -1,0 +1,95 @@
+package io.varve.client;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.varve.client.Listing.Page;
+import io.varve.client.Listing.PageSource;
+import io.varve.protocol.v1.BlockPage;
+import io.varve.protocol.v1.DatabasePage;
+import io.varve.protocol.v1.HistoryPage;
+import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.ListDatabases;
+import io.varve.protocol.v1.ListHistory;
+import io.varve.protocol.v1.ListTables;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TablePage;
+import java.util.List;
+import java.util.function.Function;
+
+/** The request and the continuation of each kind of listing. A page that has a successor is never empty. */
+final class PageSources {
+    private PageSources() {}
+
+    static PageSource<TableInfo> listTables(Database database, ListTables query) {
+        return limit -> database.startRead(
+                Request.newBuilder().setListTables(query.toBuilder().setLimit(limit)), response -> {
+                    TablePage page = response.getTablePage();
+                    List<TableInfo> tables = Lists.transform(page.getTablesList(), TableInfo::new);
+                    return newPage(
+                            tables,
+                            page.getHasMore(),
+                            last -> listTables(
+                                    database,
+                                    query.toBuilder()
+                                            .setAfterTable(last.getName())
+                                            .build()));
+                });
+    }
+
+    static PageSource<BlockInfo> listBlocks(Database database, ListBlocks query) {
+        return limit -> database.startRead(
+                Request.newBuilder().setListBlocks(query.toBuilder().setLimit(limit)), response -> {
+                    BlockPage page = response.getBlockPage();
+                    List<BlockInfo> blocks = Lists.transform(page.getBlocksList(), BlockInfo::new);
+                    return newPage(
+                            blocks,
+                            page.getHasMore(),
+                            last -> listBlocks(
+                                    database,
+                                    query.toBuilder()
+                                            .setAfterBlockId(last.getId())
+                                            .build()));
+                });
+    }
+
+    static PageSource<VersionInfo> listHistory(Database database, ListHistory query) {
+        return limit -> database.startRead(
+                Request.newBuilder().setListHistory(query.toBuilder().setLimit(limit)), response -> {
+                    HistoryPage page = response.getHistoryPage();
+                    List<VersionInfo> versions = Lists.transform(page.getManifestsList(), VersionInfo::fromManifest);
+                    return newPage(
+                            versions,
+                            page.getHasMore(),
+                            last -> listHistory(database, continueAfter(query, last.version())));
+                });
+    }
+
+    private static ListHistory continueAfter(ListHistory query, long version) {
+        ListHistory.Builder next = query.toBuilder();
+        return (query.getOldestFirst() ? next.setMinVersion(version + 1) : next.setMaxVersion(version - 1)).build();
+    }
+
+    static PageSource<DatabaseInfo> listDatabases(Dispatcher dispatcher, ListDatabases query) {
+        return limit -> dispatcher.startRead(
+                Request.newBuilder()
+                        .setListDatabases(query.toBuilder().setLimit(limit))
+                        .build(),
+                response -> {
+                    DatabasePage page = response.getDatabasePage();
+                    List<DatabaseInfo> databases =
+                            Lists.transform(page.getDatabasesList(), DatabaseInfo::fromDescriptor);
+                    return newPage(
+                            databases,
+                            page.getHasMore(),
+                            last -> listDatabases(
+                                    dispatcher,
+                                    query.toBuilder()
+                                            .setAfterDatabase(last.name())
+                                            .build()));
+                });
+    }
+
+    private static <T> Page<T> newPage(List<T> entries, boolean hasMore, Function<T, PageSource<T>> continuation) {
+        return new Page<>(entries, hasMore ? continuation.apply(Iterables.getLast(entries)) : null);
+    }
+}

@@ -1,0 +1,81 @@
+package io.varve.client;
+
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Drives every timeout and re-send from one periodic task, so that a request needs no timer.
+ *
+ * <p>Its clock advances only while there are tasks and the process runs. A pause of the client therefore neither
+ * expires a call nor makes a node look silent.
+ */
+final class Poller {
+    /** Pending work with a deadline. */
+    interface Task {
+        /** Does what is due at {@code nowNanos}, and returns whether it needs further polls. */
+        boolean poll(long nowNanos);
+
+        void abort(String reason);
+    }
+
+    static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_STEP_NANOS = 5 * INTERVAL_NANOS;
+    private static final String CLOSED_REASON = "The client is closed";
+
+    private final Environment environment;
+    private final EventLoop eventLoop;
+    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+    private final AtomicLong clockNanos = new AtomicLong();
+    private volatile boolean isClosed;
+
+    Poller(Environment environment) {
+        this.environment = environment;
+        eventLoop = environment.newEventLoop();
+    }
+
+    long getTimeNanos() {
+        return clockNanos.get();
+    }
+
+    /** Polls {@code task} until it is done, or aborts it at once if the poller is closed. */
+    void addTask(Task task) {
+        tasks.add(task);
+        if (isClosed) {
+            tasks.remove(task);
+            task.abort(CLOSED_REASON);
+        } else if (!isScheduled.get()) {
+            schedulePoll(environment.nanoTime());
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        tasks.forEach(task -> task.abort(CLOSED_REASON));
+        tasks.clear();
+    }
+
+    private void schedulePoll(long previousPollNanos) {
+        if (isScheduled.compareAndSet(false, true)) {
+            eventLoop.schedule(INTERVAL_NANOS, () -> pollTasks(previousPollNanos));
+        }
+    }
+
+    private void pollTasks(long previousPollNanos) {
+        long pollNanos = environment.nanoTime();
+        long nowNanos = clockNanos.addAndGet(Math.min(pollNanos - previousPollNanos, MAX_STEP_NANOS));
+        try {
+            tasks.removeIf(task -> !task.poll(nowNanos));
+        } finally {
+            isScheduled.set(false);
+            if (!tasks.isEmpty()) {
+                schedulePoll(pollNanos);
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.varve.client;
+
+import io.varve.protocol.v1.Failure;
+
+/**
+ * A plain error: the call had no effect and never will (P3). For a call with an idempotency key, that also holds for
+ * every earlier call with the key. Reads throw no other {@link VarveException}, except for an expired ledger entry.
+ */
+public class RejectedException extends VarveException {
+    RejectedException(Failure failure) {
+        super(failure.getCode(), failure.getMessage());
+    }
+
+    static RejectedException fromFailure(Failure failure) {
+        return switch (failure.getCode()) {
+            case VERSION_CONFLICT, METADATA_CONFLICT -> new VersionConflictException(failure);
+            case DATABASE_NOT_FOUND, TABLE_NOT_FOUND, BLOCK_NOT_FOUND, VERSION_NOT_FOUND ->
+                new NotFoundException(failure);
+            case INVALID_ARGUMENT -> new InvalidRequestException(failure);
+            default ->
+                RetryPolicy.isTransient(failure.getCode())
+                        ? new UnavailableException(failure)
+                        : new RejectedException(failure);
+        };
+    }
+}

@@ -1,0 +1,105 @@
+package io.varve.client;
+
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.ShardDescriptor;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The known nodes and shard leaders. It may be stale, which costs only time because any node forwards any request. */
+final class ShardMap {
+    /** {@code changeNanos} is when the client learned of this leader. */
+    record Route(@Nullable NodeState leader, @Nullable NodeState standby, long epoch, long changeNanos) {
+        static final Route UNKNOWN = new Route(null, null, 0, 0);
+    }
+
+    static final int UNKNOWN_SHARD = -1;
+
+    private final List<String> endpoints;
+    private volatile List<NodeState> nodes;
+    private volatile AtomicReferenceArray<Route> routes = new AtomicReferenceArray<>(0);
+    private String clusterId = "";
+
+    ShardMap(List<String> endpoints) {
+        this.endpoints = endpoints;
+        nodes = endpoints.stream().map(NodeState::new).toList();
+    }
+
+    /** Returns the endpoints in their configured order, followed by the discovered nodes. */
+    List<NodeState> getNodes() {
+        return nodes;
+    }
+
+    int getShard(Request request) {
+        int shardCount = routes.length();
+        boolean isKnown =
+                request.getListDatabases().getShard() < shardCount && Requests.getKind(request) != Requests.Kind.NODE;
+        return isKnown ? Requests.getShard(request, shardCount) : UNKNOWN_SHARD;
+    }
+
+    Route getRoute(int shard) {
+        AtomicReferenceArray<Route> current = routes;
+        return shard >= 0 && shard < current.length() ? current.get(shard) : Route.UNKNOWN;
+    }
+
+    synchronized void applyLeaderHint(int shard, String address, long nowNanos) {
+        if (shard < 0 || shard >= routes.length()) {
+            return;
+        }
+        Route route = routes.get(shard);
+        NodeState leader = findOrAddNode(address);
+        if (leader != route.leader()) {
+            routes.set(shard, new Route(leader, route.standby(), route.epoch(), nowNanos));
+        }
+    }
+
+    synchronized void applyDescriptor(ClusterDescriptor cluster, long nowNanos) {
+        boolean isSameCluster = cluster.getClusterId().equals(clusterId);
+        clusterId = cluster.getClusterId();
+        Set<@Nullable NodeState> usedNodes = new HashSet<>();
+        cluster.getNodesList().forEach(node -> usedNodes.add(findOrAddNode(node.getAddress())));
+        AtomicReferenceArray<Route> newRoutes = new AtomicReferenceArray<>(cluster.getShardsCount());
+        for (int shard = 0; shard < newRoutes.length(); shard++) {
+            Route route =
+                    mergeRoute(isSameCluster ? getRoute(shard) : Route.UNKNOWN, cluster.getShards(shard), nowNanos);
+            newRoutes.set(shard, route);
+            usedNodes.add(route.leader());
+            usedNodes.add(route.standby());
+        }
+        routes = newRoutes;
+        nodes = nodes.stream()
+                .filter(node -> usedNodes.contains(node) || endpoints.contains(node.getAddress()))
+                .toList();
+    }
+
+    private Route mergeRoute(Route known, ShardDescriptor reported, long nowNanos) {
+        if (reported.getEpoch() < known.epoch()) {
+            return known;
+        }
+        NodeState leader = findOrAddNode(reported.getLeaderAddress());
+        return new Route(
+                leader,
+                findOrAddNode(reported.getStandbyAddress()),
+                reported.getEpoch(),
+                leader == known.leader() ? known.changeNanos() : nowNanos);
+    }
+
+    private @Nullable NodeState findOrAddNode(String address) {
+        if (address.isEmpty()) {
+            return null;
+        }
+        for (NodeState node : nodes) {
+            if (node.getAddress().equals(address)) {
+                return node;
+            }
+        }
+        NodeState node = new NodeState(address);
+        nodes = Stream.concat(nodes.stream(), Stream.of(node)).toList();
+        return node;
+    }
+}

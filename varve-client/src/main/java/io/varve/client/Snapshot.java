@@ -1,0 +1,93 @@
+package io.varve.client;
+
+import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.ListTables;
+import io.varve.protocol.v1.ReadBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.SnapshotDescriptor;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One immutable version of a database. It is thread-safe and holds no resources. */
+public final class Snapshot {
+    private final Database database;
+    private final long version;
+    private final Instant commitTime;
+
+    Snapshot(Database database, SnapshotDescriptor descriptor) {
+        this.database = database;
+        version = descriptor.getVersion();
+        commitTime = Instant.ofEpochMilli(descriptor.getCommitTimeMs());
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    public Instant getCommitTime() {
+        return commitTime;
+    }
+
+    /** Lists the tables in name order. */
+    public Listing<TableInfo> listTables() {
+        return new Listing<>(PageSources.listTables(
+                database, ListTables.newBuilder().setVersion(version).build()));
+    }
+
+    /** Returns {@code table} with its metadata, or throws {@link NotFoundException}. */
+    public TableInfo getTable(String table) {
+        return startGetTable(table).awaitResult();
+    }
+
+    public CompletableFuture<TableInfo> getTableAsync(String table) {
+        return startGetTable(table).toFuture();
+    }
+
+    /** Lists the blocks of {@code table} in id order. */
+    public Listing<BlockInfo> listBlocks(String table) {
+        return new Listing<>(
+                PageSources.listBlocks(database, newBlockQuery(table).build()));
+    }
+
+    /** Returns the uncompressed, verified content of a block, or throws {@link NotFoundException}. */
+    public byte[] readBlock(String table, long blockId) {
+        return startReadBlock(table, blockId, Snapshot::decodeContent).awaitResult();
+    }
+
+    public CompletableFuture<byte[]> readBlockAsync(String table, long blockId) {
+        return startReadBlock(table, blockId, Snapshot::decodeContent).toFuture();
+    }
+
+    /** Reads all blocks of {@code table} in id order, at most 256 blocks or 128 MiB ahead of the consumer. */
+    public Iterable<Block> scanBlocks(String table) {
+        return scanBlocks(table, listBlocks(table));
+    }
+
+    /** Like {@link #scanBlocks(String)}, but reads only {@code blocks}, such as those whose metadata matches a filter. */
+    public Iterable<Block> scanBlocks(String table, Iterable<BlockInfo> blocks) {
+        return () ->
+                new BlockScan(blocks.iterator(), block -> startReadBlock(table, block.getId(), Block::fromResponse));
+    }
+
+    private Call<TableInfo> startGetTable(String table) {
+        return database.startRead(
+                Request.newBuilder().setListBlocks(newBlockQuery(table).setLimit(1)),
+                response -> new TableInfo(response.getBlockPage().getTable()));
+    }
+
+    private ListBlocks.Builder newBlockQuery(String table) {
+        return ListBlocks.newBuilder().setVersion(version).setTable(table);
+    }
+
+    private <T> Call<T> startReadBlock(String table, long blockId, Function<Response, T> decoder) {
+        ReadBlock.Builder read =
+                ReadBlock.newBuilder().setVersion(version).setTable(table).setBlockId(blockId);
+        return database.startRead(Request.newBuilder().setReadBlock(read), decoder);
+    }
+
+    private static byte[] decodeContent(Response response) {
+        return Block.fromResponse(response).getContent();
+    }
+}

@@ -1,0 +1,304 @@
+package io.varve.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import io.varve.protocol.Limits;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.Transport;
+import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.ListDatabases;
+import io.varve.protocol.v1.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of one cluster. Share one instance in a process. It finds leaders and re-sends requests itself,
+ * and a re-sent mutation never applies twice.
+ *
+ * <p>A {@link RejectedException} means that a call had no effect. If the client cannot prove that, after a timeout, an
+ * interrupt or {@link #close} too, it throws {@link UncertainOutcomeException}.
+ *
+ * <p>A method whose name ends in {@code Async} never blocks, and its future fails with the exception that the blocking
+ * form throws. Futures complete on the callback executor, so a callback may block or call the client. Cancelling the
+ * future of a mutation stops the re-sends and completes it with the outcome known at that time.
+ */
+public final class VarveClient implements AutoCloseable {
+    private final Dispatcher dispatcher;
+    private final List<Runnable> closeActions;
+
+    private VarveClient(Dispatcher dispatcher, List<Runnable> closeActions) {
+        this.dispatcher = dispatcher;
+        this.closeActions = closeActions;
+    }
+
+    /** Returns a client with default settings. See {@link Builder#endpoints}. Connections open on first use. */
+    public static VarveClient connect(String endpoints) {
+        return builder().endpoints(endpoints).build();
+    }
+
+    /** Returns a client of a node or a store reader in this process. */
+    public static VarveClient connect(RequestHandler handler) {
+        return builder().handler(handler).build();
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /** Returns a handle without checking that the database exists. */
+    public Database getDatabase(String name) {
+        return new Database(dispatcher, name);
+    }
+
+    /** Creates an empty database, or throws {@link RejectedException} with the code {@code DATABASE_EXISTS}. */
+    public CommitResult createDatabase(String name) {
+        return startCreate(name, "").awaitResult();
+    }
+
+    /** Creates a database under a request id that the caller saved. */
+    public CommitResult createDatabase(String name, RequestId requestId) {
+        return startCreate(name, requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<CommitResult> createDatabaseAsync(String name) {
+        return startCreate(name, "").toFuture();
+    }
+
+    public CompletableFuture<CommitResult> createDatabaseAsync(String name, RequestId requestId) {
+        return startCreate(name, requestId.toString()).toFuture();
+    }
+
+    /** Removes a database and all of its versions. Its idempotency keys stay in use. */
+    public CommitResult dropDatabase(String name) {
+        return startDrop(name, "").awaitResult();
+    }
+
+    /** Drops a database under a request id that the caller saved. */
+    public CommitResult dropDatabase(String name, RequestId requestId) {
+        return startDrop(name, requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<CommitResult> dropDatabaseAsync(String name) {
+        return startDrop(name, "").toFuture();
+    }
+
+    public CompletableFuture<CommitResult> dropDatabaseAsync(String name, RequestId requestId) {
+        return startDrop(name, requestId.toString()).toFuture();
+    }
+
+    /** Returns all databases in name order. The result is not an atomic snapshot. */
+    public List<DatabaseInfo> listDatabases() {
+        List<Listing<DatabaseInfo>> listings = startShardListings(getClusterStatus());
+        return mergeByName(listings.stream().map(Listing::toList).toList());
+    }
+
+    public CompletableFuture<List<DatabaseInfo>> listDatabasesAsync() {
+        return getClusterStatusAsync()
+                .thenCompose(status -> Futures.collectResults(startShardListings(status).stream()
+                        .map(Listing::toListAsync)
+                        .toList()))
+                .thenApply(VarveClient::mergeByName);
+    }
+
+    /** Returns one node's view of the nodes and shard leaders. */
+    public ClusterStatus getClusterStatus() {
+        return startGetStatus().awaitResult();
+    }
+
+    public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
+        return startGetStatus().toFuture();
+    }
+
+    public ClientCounters getCounters() {
+        return dispatcher.getCounters();
+    }
+
+    /** Ends pending calls without waiting for them, and releases the threads and connections that the client made. */
+    @Override
+    public void close() {
+        dispatcher.getPoller().close();
+        closeActions.forEach(Runnable::run);
+    }
+
+    private Call<CommitResult> startCreate(String name, String requestId) {
+        Request.Builder request =
+                Request.newBuilder().setRequestId(requestId).setCreateDatabase(CreateDatabase.getDefaultInstance());
+        return getDatabase(name).startMutation(request, CommitResult::fromResponse);
+    }
+
+    private Call<CommitResult> startDrop(String name, String requestId) {
+        Request.Builder request =
+                Request.newBuilder().setRequestId(requestId).setDropDatabase(DropDatabase.getDefaultInstance());
+        return getDatabase(name).startMutation(request, CommitResult::fromResponse);
+    }
+
+    private Call<ClusterStatus> startGetStatus() {
+        return dispatcher.startRead(Router.STATUS_REQUEST, ClusterStatus::fromResponse);
+    }
+
+    /** Requests the first page of every shard at once. */
+    private List<Listing<DatabaseInfo>> startShardListings(ClusterStatus status) {
+        List<Listing<DatabaseInfo>> listings = new ArrayList<>();
+        for (int shard = 0; shard < status.shards().size(); shard++) {
+            ListDatabases query = ListDatabases.newBuilder().setShard(shard).build();
+            Call<Listing.Page<DatabaseInfo>> firstPage =
+                    PageSources.listDatabases(dispatcher, query).fetchPage(Limits.MAX_PAGE_ENTRIES);
+            listings.add(new Listing<>(limit -> firstPage));
+        }
+        return listings;
+    }
+
+    private static List<DatabaseInfo> mergeByName(List<List<DatabaseInfo>> databasesByShard) {
+        return databasesByShard.stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparing(DatabaseInfo::name))
+                .toList();
+    }
+
+    /** Configures a client. The client does not close a handler, transport, environment or executor given here. */
+    public static final class Builder {
+        private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+
+        private List<String> endpoints = List.of();
+        private Duration timeout = Duration.ofSeconds(60);
+        private Duration connectTimeout = Duration.ofSeconds(10);
+        private long maxPendingBytes = Runtime.getRuntime().maxMemory() / 4;
+        private @Nullable RequestHandler readFallback;
+        private @Nullable Transport transport;
+        private @Nullable Environment environment;
+        private @Nullable Executor callbackExecutor;
+
+        private Builder() {}
+
+        /**
+         * Sets the nodes to contact, as comma-separated {@code HOST:PORT} pairs. The client discovers the others. Put
+         * the nearest first: it serves block reads and large commits.
+         */
+        public Builder endpoints(String endpoints) {
+            this.endpoints = Splitter.on(',')
+                    .trimResults()
+                    .splitToStream(endpoints)
+                    .map(Builder::checkEndpoint)
+                    .distinct()
+                    .toList();
+            return this;
+        }
+
+        /** Sends all requests to {@code handler} in this process, in place of endpoints and a transport. */
+        public Builder handler(RequestHandler handler) {
+            endpoints = List.of("in-process handler");
+            return transport(new InProcessTransport(handler));
+        }
+
+        /** Limits each call, including its re-sends. The default is 60 s. A pause of this process does not count. */
+        public Builder timeout(Duration timeout) {
+            this.timeout = checkTimeout("timeout", timeout);
+            return this;
+        }
+
+        /** Limits a call while this client has never reached a node, as with a wrong endpoint. The default is 10 s. */
+        public Builder connectTimeout(Duration connectTimeout) {
+            this.connectTimeout = checkTimeout("connectTimeout", connectTimeout);
+            return this;
+        }
+
+        /** Fails new calls at once while pending requests hold this much memory. The default is a quarter of the heap. */
+        public Builder maxPendingBytes(long maxPendingBytes) {
+            checkArgument(maxPendingBytes > 0, "maxPendingBytes %s is not positive", maxPendingBytes);
+            this.maxPendingBytes = maxPendingBytes;
+            return this;
+        }
+
+        /** Sets a handler, such as a store reader, for the reads that nodes do not answer. */
+        public Builder readFallback(RequestHandler readFallback) {
+            this.readFallback = readFallback;
+            return this;
+        }
+
+        /** Replaces the gRPC transport. */
+        public Builder transport(Transport transport) {
+            this.transport = transport;
+            return this;
+        }
+
+        /** Replaces the clock, randomness and threads. Its background executor becomes the default for callbacks. */
+        public Builder environment(Environment environment) {
+            this.environment = environment;
+            return this;
+        }
+
+        /** Sets where futures complete. {@code Runnable::run} saves a thread switch, if no callback ever blocks. */
+        public Builder callbackExecutor(Executor callbackExecutor) {
+            this.callbackExecutor = callbackExecutor;
+            return this;
+        }
+
+        public VarveClient build() {
+            checkState(!endpoints.isEmpty(), "Neither endpoints nor handler is set");
+            List<Runnable> closeActions = new ArrayList<>();
+            Transport clientTransport = transport;
+            if (clientTransport == null) {
+                clientTransport = GrpcTransport.forClient();
+                closeActions.add(clientTransport::close);
+            }
+            Environment clientEnvironment = environment;
+            if (clientEnvironment == null) {
+                SystemEnvironment systemEnvironment = new SystemEnvironment("varve-client", 1, 1);
+                closeActions.add(systemEnvironment::close);
+                clientEnvironment = systemEnvironment;
+            }
+            Dispatcher.Options options =
+                    new Dispatcher.Options(endpoints, timeout, connectTimeout, maxPendingBytes, readFallback);
+            return new VarveClient(
+                    new Dispatcher(options, clientEnvironment, clientTransport, selectCallbackExecutor()),
+                    closeActions);
+        }
+
+        private Executor selectCallbackExecutor() {
+            if (callbackExecutor != null) {
+                return callbackExecutor;
+            }
+            if (environment != null) {
+                return environment.getBackgroundExecutor();
+            }
+            // This pool replaces a thread that waits for a future. Its daemon threads end when idle, so it stays open
+            // for the callbacks of calls that close() ends.
+            return new ForkJoinPool(
+                    Runtime.getRuntime().availableProcessors(),
+                    ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+                    null,
+                    true);
+        }
+
+        private static String checkEndpoint(String endpoint) {
+            HostAndPort address = HostAndPort.fromString(endpoint);
+            checkArgument(
+                    address.hasPort() && !address.getHost().isEmpty(), "Endpoint '%s' is not HOST:PORT", endpoint);
+            return endpoint;
+        }
+
+        private static Duration checkTimeout(String name, Duration value) {
+            checkArgument(
+                    value.compareTo(Duration.ZERO) > 0 && value.compareTo(MAX_TIMEOUT) <= 0,
+                    "%s is %s; it must be positive and at most 365 days",
+                    name,
+                    value);
+            return value;
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.varve.client;
+
+import io.varve.protocol.v1.FailureCode;
+
+/** The base of all client exceptions. Only a {@link RejectedException} means that a mutation had no effect. */
+public abstract class VarveException extends RuntimeException {
+    private final FailureCode code;
+
+    VarveException(FailureCode code, String message) {
+        super(message);
+        this.code = code;
+    }
+
+    public FailureCode getCode() {
+        return code;
+    }
+}

@@ -1,0 +1,48 @@
+package io.varve.client;
+
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.TableDelta;
+import java.time.Instant;
+import java.util.List;
+
+/** One version, as its difference from the previous one. Strings that the commit did not set are empty. */
+public record VersionInfo(
+        long version,
+        Instant commitTime,
+        String requestId,
+        String idempotencyKey,
+        String message,
+        List<Change> changes) {
+    /** The change to one table. Added blocks have consecutive ids from {@code firstBlockId}. */
+    public record Change(
+            String table,
+            long firstBlockId,
+            int addedBlockCount,
+            List<Long> removedBlockIds,
+            boolean created,
+            boolean truncated,
+            boolean dropped,
+            boolean metadataChanged) {
+        private static Change fromDelta(TableDelta delta) {
+            return new Change(
+                    delta.getTable(),
+                    delta.getFirstBlockId(),
+                    delta.getAddedBlockCount(),
+                    delta.getRemovedBlockIdsList(),
+                    delta.getCreated(),
+                    delta.getTruncated(),
+                    delta.getDropped(),
+                    delta.getMetadataChanged());
+        }
+    }
+
+    static VersionInfo fromManifest(Manifest manifest) {
+        return new VersionInfo(
+                manifest.getVersion(),
+                Instant.ofEpochMilli(manifest.getCommitTimeMs()),
+                manifest.getRequestId(),
+                manifest.getIdempotencyKey(),
+                manifest.getMessage(),
+                manifest.getTablesList().stream().map(Change::fromDelta).toList());
+    }
+}
