@@ -22,6 +22,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_BODY_BYTES = 1 << 30;
     // Amazon S3 closes a connection after about 20 idle seconds, and a request that races with the close fails.
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+    // MinIO closes a connection just after status 412, without a "Connection: close" header.
+    private static final long REUSE_DELAY_AFTER_412_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Channel channel;
     private final Deque<HttpConnection> idleConnections;
@@ -30,6 +32,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable HttpReply reply;
     private boolean keepAlive;
     private long idleSinceNanos;
+    private long reuseDelayNanos;
 
     HttpConnection(Channel channel, Deque<HttpConnection> idleConnections) {
         this.channel = channel;
@@ -54,6 +57,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         } catch (RuntimeException e) {
             failConnection("cannot build the request", e);
         }
+    }
+
+    boolean isReusable(long nowNanos) {
+        return nowNanos - idleSinceNanos >= reuseDelayNanos && channel.isActive();
     }
 
     boolean isExpired() {
@@ -104,6 +111,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         // A server may refuse a write before it has read the body.
         if (keepAlive && requestWritten.isSuccess() && channel.isActive()) {
             idleSinceNanos = System.nanoTime();
+            reuseDelayNanos = completedReply.status() == 412 ? REUSE_DELAY_AFTER_412_NANOS : 0;
             idleConnections.addLast(this);
         } else {
             closeChannel();

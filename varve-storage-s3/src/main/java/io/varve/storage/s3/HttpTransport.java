@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -127,11 +128,9 @@ final class HttpTransport implements AutoCloseable {
             eventLoop.scheduleWithFixedDelay(this::closeExpiredConnections, 1, 1, TimeUnit.SECONDS);
         }
 
-        // Taking the most recently used connection lets the surplus of a burst expire.
         void startExchange(HttpExchange exchange) {
             exchange.startTimeout(requestTimeout);
-            closeExpiredConnections();
-            HttpConnection connection = idleConnections.pollLast();
+            HttpConnection connection = takeIdleConnection();
             if (connection != null) {
                 connection.sendRequest(exchange);
                 return;
@@ -145,6 +144,20 @@ final class HttpTransport implements AutoCloseable {
                         exchange.failRequest("cannot connect", failure.getCause());
                         return null;
                     });
+        }
+
+        // Taking the most recently used connection lets the surplus of a burst expire.
+        private @Nullable HttpConnection takeIdleConnection() {
+            closeExpiredConnections();
+            long nowNanos = System.nanoTime();
+            for (Iterator<HttpConnection> iterator = idleConnections.descendingIterator(); iterator.hasNext(); ) {
+                HttpConnection connection = iterator.next();
+                if (connection.isReusable(nowNanos)) {
+                    iterator.remove();
+                    return connection;
+                }
+            }
+            return null;
         }
 
         private void closeExpiredConnections() {

@@ -24,7 +24,8 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 /** Classifies S3 responses (R1). Anything unrecognized is an error or an unknown write, never an answer. */
 final class S3Responses {
     private static final int MAX_ERROR_BYTES = 1024;
-    private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d+)-(\\d+)/(\\d+)");
+    // MinIO describes a suffix of an empty object as "bytes 0--1/0".
+    private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d+)--?\\d+/(\\d+)");
     // An error body is not always XML: a proxy may have written it.
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>([^<]*)</Code>");
     private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)</Message>");
@@ -61,7 +62,7 @@ final class S3Responses {
                 throw new StorageException("invalid Content-Range '" + contentRange + "'", null);
             }
             bodyOffset = Long.parseLong(matcher.group(1));
-            objectSize = Long.parseLong(matcher.group(3));
+            objectSize = Long.parseLong(matcher.group(2));
         } else {
             checkStatus(response);
         }

@@ -1,0 +1,53 @@
+package io.varve.storage.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class S3ConfigurationTest {
+    @ParameterizedTest
+    @CsvSource({
+        "s3://bucket/a?region=eu-west-1,https://bucket.s3.eu-west-1.amazonaws.com",
+        "s3://dotted.bucket?region=eu-west-1,https://s3.eu-west-1.amazonaws.com/dotted.bucket",
+        "s3://bucket?region=cn-north-1,https://bucket.s3.cn-north-1.amazonaws.com.cn",
+        "s3://bucket?endpoint=http://[::1]:9000/,http://[::1]:9000/bucket"
+    })
+    void computesTheBucketUrl(URI uri, URI expectedUrl) {
+        assertThat(BucketEndpoint.resolveEndpoints(S3Location.parseUri(uri)))
+                .extracting(BucketEndpoint::url)
+                .containsExactly(expectedUrl);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s3://bucket,''", "s3://bucket/,''", "s3://bucket/a/b,a/b/", "s3://bucket/a/b/,a/b/"})
+    void normalizesThePrefix(URI uri, String expectedPrefix) {
+        assertThat(S3Location.parseUri(uri).prefix()).isEqualTo(expectedPrefix);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "s3:bucket|s3://bucket",
+                "s3:///prefix|s3://bucket",
+                "s3://host:9000/bucket|s3://bucket",
+                "s3://bucket/a/../b|a/../b",
+                "s3://bucket?endpont=x|endpont",
+                "s3://bucket?region|exactly one value",
+                "s3://bucket?region=a&region=b|exactly one value",
+                "s3://bucket?endpoint=host:9000|host:9000",
+                "s3://bucket?endpoint=http://host/path|http://host/path",
+                "s3://bucket?endpoint=http://a,|http[s]://host",
+                "s3://bucket?endpoint=http://a,http://a|duplicate",
+                "s3://id:password@bucket|credentials"
+            })
+    void refusesAnInvalidUri(URI uri, String expectedMessage) {
+        assertThatThrownBy(() -> S3Location.parseUri(uri))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(expectedMessage)
+                .hasMessageNotContaining("password");
+    }
+}

@@ -1,0 +1,89 @@
+package io.varve.storage.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Responses that the simulator never sends. */
+class S3ResponseTest {
+    @AutoClose
+    private final ScriptedServer server;
+
+    @AutoClose
+    private final ObjectStore store;
+
+    S3ResponseTest() throws IOException {
+        server = new ScriptedServer(HttpServer.create());
+        store = S3ObjectStoreProvider.open(server.getStoreUri("http://127.0.0.1"), "key", "secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "404,<Error><Code>NoSuchBucket</Code></Error>,NoSuchBucket",
+        "404,Not found,404",
+        "404,'',404",
+        "403,<Error><Code>AccessDenied</Code></Error>,AccessDenied",
+        "301,<Error><Code>PermanentRedirect</Code></Error>,PermanentRedirect",
+        "200,a page from a proxy,ETag",
+        "416,'',416"
+    })
+    void neverMistakesAnErrorForAnAnswer(int status, String body, String expectedMessage) {
+        server.setResponse(status, body, Map.of());
+        assertThatThrownBy(store.get("key", new ByteRange.Slice(0, 5))::join)
+                .hasCauseInstanceOf(StorageException.class)
+                .hasMessageContaining(expectedMessage);
+        assertThat(store.compareAndSwap("key", "token", ByteBuffer.allocate(1)).join())
+                .isInstanceOf(WriteResult.Unknown.class)
+                .asString()
+                .contains(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "<Error><Code>InternalError</Code></Error>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+        "<DeleteResult>",
+        "''"
+    })
+    void failsAnInvalidDocumentWithStatus200(String body) {
+        server.setResponse(200, body, Map.of());
+        assertThatThrownBy(store.list("", null)::join).hasCauseInstanceOf(StorageException.class);
+        assertThatThrownBy(store.delete(List.of("key"))::join).hasCauseInstanceOf(StorageException.class);
+    }
+
+    @Test
+    void returnsOnlyTheRequestedRange() {
+        server.setResponse(200, "0123456789", Map.of("ETag", "\"a\""));
+        assertThat(store.get("key", new ByteRange.Slice(2, 3)).join())
+                .contains(new StoredObject(StandardCharsets.UTF_8.encode("234"), "a", 10));
+        server.setResponse(206, "23", Map.of("ETag", "\"a\"", "Content-Range", "bytes 2-3/10"));
+        assertThatThrownBy(store.get("key", new ByteRange.Slice(2, 3))::join)
+                .hasMessageContaining("expected 3 bytes at offset 2");
+    }
+
+    @Test
+    void reusesConnections() {
+        for (int index = 0; index < 12; index++) {
+            assertThat(store.get("key", ByteRange.all()).join()).isEmpty();
+        }
+        assertThat(server.requests.stream()
+                        .map(ScriptedServer.Request::clientPort)
+                        .distinct())
+                .hasSizeLessThanOrEqualTo(4);
+    }
+}
