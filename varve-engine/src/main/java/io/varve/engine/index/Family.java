@@ -1,5 +1,8 @@
 package io.varve.engine.index;
 
+import com.google.common.collect.ImmutableList;
+import org.jspecify.annotations.Nullable;
+
 /** The key spaces of a shard's index. The codes are part of the storage format. */
 public enum Family {
     /** Shard-wide counters. */
@@ -25,7 +28,7 @@ public enum Family {
     enum Access {
         /** Small and read by every commit: all pages are loaded ahead of use. */
         RESIDENT,
-        /** Read by key, usually an absent one: files have Bloom filters, which are loaded ahead of use. */
+        /** Read by key, usually an absent one: Bloom filters are larger, and are loaded ahead of use. */
         POINT,
         /** Scanned or read by key, off the commit path. */
         RANGE,
@@ -35,11 +38,27 @@ public enum Family {
         VERSION_BOUNDED
     }
 
+    static final ImmutableList<Family> ALL = ImmutableList.copyOf(values());
+
+    private static final @Nullable Family[] BY_CODE = new Family[Byte.MAX_VALUE];
+
+    static {
+        ALL.forEach(family -> BY_CODE[family.code] = family);
+    }
+
     final int code;
     final Access access;
 
     Family(int code, Access access) {
         this.code = code;
         this.access = access;
+    }
+
+    static Family fromCode(int code) {
+        Family family = code >= 0 && code < BY_CODE.length ? BY_CODE[code] : null;
+        if (family == null) {
+            throw new IllegalArgumentException("Unknown index family code " + code);
+        }
+        return family;
     }
 }

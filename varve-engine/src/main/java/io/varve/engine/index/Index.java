@@ -1,0 +1,64 @@
+package io.varve.engine.index;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.IndexManifest;
+import io.varve.engine.store.StoreClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's state: memory tables over immutable sorted files. Confined to the event loop of its store client. */
+public final class Index {
+    final StoreClient store;
+    final IndexCache cache;
+    final String shardPrefix;
+    final ExtentLoader loader;
+    final RunSet runs;
+    MemoryTable activeTable = new MemoryTable();
+
+    @Nullable
+    MemoryTable frozenTable;
+
+    /** Opens the state that {@code manifest} describes, without reading from the store. */
+    public Index(StoreClient store, IndexCache cache, String shardPrefix, IndexManifest manifest) {
+        this.store = store;
+        this.cache = cache;
+        this.shardPrefix = shardPrefix;
+        this.loader = new ExtentLoader(store, cache);
+        this.runs = new RunSet(shardPrefix, manifest);
+    }
+
+    /**
+     * Applies records that {@link WriteBatch} encoded.
+     *
+     * @throws IllegalArgumentException if they are malformed; none is applied then
+     */
+    public void applyRecords(ByteString records) {
+        activeTable.applyRecords(records);
+    }
+
+    /**
+     * Runs {@code reader} at once. If it needs a page that is not in memory, it is aborted, and runs again from the start
+     * on the then-current state when the page has loaded. It must therefore have no side effect before its last read.
+     * The future completes directly after the successful attempt, before the state can change. It fails with the
+     * exception of the reader or of a page read: a failed read is never reported as an absent key (R8).
+     */
+    public <T> CompletableFuture<T> read(Function<IndexView, T> reader) {
+        return new IndexRead<>(this, reader).start();
+    }
+
+    /** Returns the approximate heap size of the active and the frozen memory table: zero if both are empty. */
+    public long getMemoryTableBytes() {
+        return activeTable.getSizeBytes() + (frozenTable == null ? 0 : frozenTable.getSizeBytes());
+    }
+
+    /** Returns the files now in use, which hold the state at the last freeze that was flushed. */
+    public IndexManifest getManifest() {
+        return runs.toManifest();
+    }
+
+    /** Loads the footers and resident pages that commits need, as far as the cache has room for them. */
+    public CompletableFuture<Void> warmCache() {
+        return new CacheWarmer(this).loadSections();
+    }
+}

@@ -1,0 +1,159 @@
+package io.varve.engine.index;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.varve.protocol.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link Index#read} call. It runs the reader until an attempt finds all its pages in memory. */
+final class IndexRead<T> implements IndexView {
+    private final Index index;
+    private final Function<IndexView, T> reader;
+    private final PinnedExtents extents;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private boolean isRunning;
+
+    IndexRead(Index index, Function<IndexView, T> reader) {
+        this.index = index;
+        this.reader = reader;
+        this.extents = new PinnedExtents(index);
+    }
+
+    CompletableFuture<T> start() {
+        runAttempt();
+        return result;
+    }
+
+    private void runAttempt() {
+        // An attempt that missed has no valid outcome, even if the reader caught or wrapped the exception.
+        try {
+            T value = runReader();
+            if (!extents.hasStartedLoads()) {
+                result.complete(value);
+                return;
+            }
+        } catch (RuntimeException | Error e) {
+            if (!extents.hasStartedLoads()) {
+                result.completeExceptionally(e);
+                return;
+            }
+        }
+        extents.awaitLoads().whenComplete((ignored, error) -> {
+            if (error != null) {
+                result.completeExceptionally(Futures.unwrapCause(error));
+            } else if (!result.isDone()) {
+                runAttempt();
+            }
+        });
+    }
+
+    private T runReader() {
+        isRunning = true;
+        try {
+            return reader.apply(this);
+        } finally {
+            isRunning = false;
+        }
+    }
+
+    @Override
+    public @Nullable ByteString get(Family family, byte[] key) {
+        checkRunning();
+        long hash = ByteArrays.hashKey(key, 0, key.length);
+        IndexEntry entry = index.activeTable.getFamily(family).findEntry(key, hash);
+        if (entry == null && index.frozenTable != null) {
+            entry = index.frozenTable.getFamily(family).findEntry(key, hash);
+        }
+        if (entry == null) {
+            entry = findInRuns(family, key, hash);
+        }
+        return entry == null || entry.isTombstone() ? null : entry.wrapValue();
+    }
+
+    /** After a miss it continues with the older runs, so that all candidate pages load in parallel. */
+    private @Nullable IndexEntry findInRuns(Family family, byte[] key, long hash) {
+        boolean hasMissed = false;
+        IndexEntry entry = null;
+        for (SortedRun run : index.runs.getRuns(family)) {
+            Section section = run.findSection(key);
+            if (section == null) {
+                continue;
+            }
+            byte[] footerBytes = extents.getOrLoadFooter(section);
+            if (footerBytes == null) {
+                hasMissed = true;
+                continue;
+            }
+            SectionFooter footer = new SectionFooter(footerBytes);
+            if (!footer.mayContain(hash)) {
+                continue;
+            }
+            Extent extent = section.getPageExtent(footer, footer.findPage(key));
+            byte[] page = extents.getPage(extent);
+            if (page == null) {
+                extents.startLoad(section, List.of(extent), CachePartition.forPage(family));
+                hasMissed = true;
+                continue;
+            }
+            PageCursor cursor = new PageCursor();
+            if (cursor.seekKey(page, key) && cursor.compareKey(key) == 0) {
+                entry = cursor;
+                break;
+            }
+        }
+        if (hasMissed) {
+            throw new CacheMissException();
+        }
+        return entry;
+    }
+
+    @Override
+    public Cursor scan(Family family, byte[] fromInclusive, byte[] toExclusive) {
+        return openCursor(family, fromInclusive, toExclusive, ScanCursor.UNBOUNDED);
+    }
+
+    @Override
+    public Cursor scanAbove(Family family, byte[] fromInclusive, byte[] toExclusive, long version) {
+        checkArgument(family.access == Family.Access.VERSION_BOUNDED, "Family %s has no version bounds", family);
+        return openCursor(family, fromInclusive, toExclusive, version);
+    }
+
+    private Cursor openCursor(Family family, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
+        checkRunning();
+        List<EntryCursor> memoryCursors = new ArrayList<>();
+        memoryCursors.add(index.activeTable.getFamily(family).getOrder().openCursor(fromInclusive, toExclusive));
+        if (index.frozenTable != null) {
+            memoryCursors.add(index.frozenTable.getFamily(family).getOrder().openCursor(fromInclusive, toExclusive));
+        }
+        List<RunCursor> runCursors = new ArrayList<>();
+        for (SortedRun run : index.runs.getRuns(family)) {
+            runCursors.add(new RunCursor(extents, run, fromInclusive, toExclusive, versionBound));
+        }
+        return new ScanCursor(memoryCursors, runCursors, versionBound);
+    }
+
+    @Override
+    public void prefetch(List<Runnable> reads) {
+        CacheMissException miss = null;
+        for (Runnable read : reads) {
+            try {
+                read.run();
+            } catch (CacheMissException e) {
+                miss = e;
+            }
+        }
+        if (miss != null) {
+            throw miss;
+        }
+    }
+
+    private void checkRunning() {
+        checkState(isRunning, "An IndexView was used after its reader returned");
+    }
+}

@@ -1,0 +1,31 @@
+package io.varve.engine.index;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One state of an {@link Index}, valid only during a call of the reader that received it. Any method, and {@link
+ * Cursor#next}, may abort the reader with an unchecked exception so that it runs again after a store read.
+ */
+public interface IndexView {
+    /** Returns the value of {@code key}, or null. The value shares a larger buffer, so copy it to retain it long. */
+    @Nullable
+    ByteString get(Family family, byte[] key);
+
+    Cursor scan(Family family, byte[] fromInclusive, byte[] toExclusive);
+
+    /**
+     * Scans the entries of a version-bounded family whose leading version exceeds {@code version}. Pages without such an
+     * entry are not read, so a key must never be written with a lower version than it had before.
+     */
+    Cursor scanAbove(Family family, byte[] fromInclusive, byte[] toExclusive, long version);
+
+    /** Runs each of {@code reads}, and loads the pages that any of them lacks in parallel. */
+    void prefetch(List<Runnable> reads);
+
+    default void prefetch(Runnable... reads) {
+        prefetch(Arrays.asList(reads));
+    }
+}

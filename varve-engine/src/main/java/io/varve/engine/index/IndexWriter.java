@@ -1,0 +1,105 @@
+package io.varve.engine.index;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.engine.format.IndexManifest;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Flushes and merges the files of a leader's {@link Index}. Confined to the event loop of that index. */
+public final class IndexWriter implements AutoCloseable {
+    private final Index index;
+    private final IndexOptions options;
+    private final SectionWriter writer;
+    private final MergeScheduler mergeScheduler;
+    private boolean isFlushing;
+
+    /** {@code directory} is relative to the shard prefix, ends in a slash, and is used by no other writer, ever (R2). */
+    public IndexWriter(Index index, String directory, IndexOptions options) {
+        this.index = index;
+        this.options = options;
+        this.writer = new SectionWriter(index, directory, options);
+        this.mergeScheduler = new MergeScheduler(index, writer, options);
+    }
+
+    /** Fixes the state that the next flush writes. The previous frozen table must have been flushed. */
+    public void freezeMemoryTable() {
+        checkState(index.frozenTable == null, "The index of '%s' already has a frozen table", index.shardPrefix);
+        index.frozenTable = index.activeTable;
+        index.activeTable = new MemoryTable();
+    }
+
+    /**
+     * Writes the frozen table, replaces it by its files and starts the merges that are due. Store failures are retried
+     * until this writer is closed. If the future fails, the table stays frozen and this writer cannot flush again.
+     */
+    public CompletableFuture<Void> flushFrozenTable() {
+        MemoryTable table = index.frozenTable;
+        if (table == null || isFlushing) {
+            throw new IllegalStateException(
+                    "The index of '" + index.shardPrefix + "' has no frozen table that awaits a flush");
+        }
+        isFlushing = true;
+        List<Supplier<List<EncodedSection>>> encoders = new ArrayList<>();
+        for (Family family : Family.ALL) {
+            KeyOrder order = table.getFamily(family).getOrder().copy();
+            boolean keepTombstones = !index.runs.getRuns(family).isEmpty();
+            encoders.add(() -> SectionEncoder.encodeSections(family, order.openCursor(), keepTombstones, options));
+        }
+        return writer.writeSections(
+                        () -> encoders.stream()
+                                .flatMap(encoder -> encoder.get().stream())
+                                .toList(),
+                        true,
+                        this::installSections)
+                .thenRun(mergeScheduler::startDueMerges);
+    }
+
+    private void installSections(List<Section> sections) {
+        Map<Family, SortedRun> newRuns = new EnumMap<>(Family.class);
+        sections.forEach(section -> newRuns.computeIfAbsent(section.family, family -> new SortedRun())
+                .appendSection(section));
+        newRuns.forEach((family, run) -> index.runs.getRuns(family).add(0, run));
+        index.frozenTable = null;
+        isFlushing = false;
+    }
+
+    /**
+     * Removes the entries at or above {@code key} from the files, at once and at every later flush. Those in a memory
+     * table stay visible until it is flushed. The fact that makes them obsolete must already be durable.
+     */
+    public void discardFrom(Family family, byte[] key) {
+        writer.discardFrom(family, key.clone());
+    }
+
+    /**
+     * Returns the keys, relative to the shard prefix, of the files that are in use or being written. A file that exists
+     * and is not live never becomes live, so a listing must precede the call that it is compared with.
+     */
+    public Set<String> getLiveFiles() {
+        Set<String> files = getFiles(index.getManifest());
+        files.addAll(writer.getPendingFiles());
+        return files;
+    }
+
+    /** Returns the keys, relative to the shard prefix, of the files that {@code manifest} names. */
+    public static Set<String> getFiles(IndexManifest manifest) {
+        return manifest.getRunsList().stream()
+                .flatMap(run -> run.getSectionsList().stream())
+                .map(section -> IndexFile.fromManifest(manifest, section).getRelativeKey())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Abandons the flush and the merges in progress. The index stays readable. */
+    @Override
+    public void close() {
+        writer.close();
+    }
+}

@@ -1,0 +1,59 @@
+package io.varve.engine.index;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** The live entries of a key range, merged from the memory tables and all runs. */
+final class ScanCursor implements Cursor {
+    /** The version bound that includes every entry. */
+    static final long UNBOUNDED = Long.MIN_VALUE;
+
+    private final MergingCursor entries = new MergingCursor();
+    private final List<RunCursor> runCursors;
+    private final long versionBound;
+    private boolean hasEntry;
+
+    /** Both lists are ordered from newest to oldest. */
+    ScanCursor(List<EntryCursor> memoryCursors, List<RunCursor> runCursors, long versionBound) {
+        this.runCursors = runCursors;
+        this.versionBound = versionBound;
+        memoryCursors.forEach(entries::addSource);
+        try {
+            runCursors.forEach(entries::addSource);
+        } catch (CacheMissException e) {
+            runCursors.forEach(RunCursor::readAhead);
+            throw e;
+        }
+    }
+
+    @Override
+    public boolean next() {
+        try {
+            do {
+                hasEntry = entries.next();
+            } while (hasEntry && !isVisible());
+            return hasEntry;
+        } catch (CacheMissException e) {
+            runCursors.forEach(RunCursor::readAhead);
+            throw e;
+        }
+    }
+
+    @Override
+    public byte[] getKey() {
+        checkState(hasEntry, "The cursor has no current entry");
+        return entries.copyKey();
+    }
+
+    @Override
+    public ByteString getValue() {
+        checkState(hasEntry, "The cursor has no current entry");
+        return entries.wrapValue();
+    }
+
+    private boolean isVisible() {
+        return !entries.isTombstone() && (versionBound == UNBOUNDED || entries.getVersion() > versionBound);
+    }
+}

@@ -1,0 +1,91 @@
+package io.varve.engine.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a sorted stream of entries as sections of bounded size. It runs on the background executor. */
+final class SectionEncoder {
+    private final Family family;
+    private final IndexOptions options;
+    private final List<EncodedSection> sections = new ArrayList<>();
+    private final PageBuilder page = new PageBuilder();
+    private SectionFooter.Encoder footer = new SectionFooter.Encoder();
+    private @Nullable EncodedSection currentSection;
+    private long[] keyHashes = new long[64];
+    private int keyCount;
+    private long pageMaxVersion;
+
+    private SectionEncoder(Family family, IndexOptions options) {
+        this.family = family;
+        this.options = options;
+    }
+
+    static List<EncodedSection> encodeSections(
+            Family family, EntryCursor entries, boolean keepTombstones, IndexOptions options) {
+        SectionEncoder encoder = new SectionEncoder(family, options);
+        while (entries.next()) {
+            if (keepTombstones || !entries.isTombstone()) {
+                encoder.addEntry(entries);
+            }
+        }
+        if (encoder.currentSection != null) {
+            encoder.finishSection(encoder.currentSection);
+        }
+        return encoder.sections;
+    }
+
+    private void addEntry(IndexEntry entry) {
+        EncodedSection section = currentSection;
+        if (section == null) {
+            section = new EncodedSection(family, entry.copyKey());
+            currentSection = section;
+        }
+        page.addEntry(entry);
+        if (keyCount == keyHashes.length) {
+            keyHashes = Arrays.copyOf(keyHashes, 2 * keyCount);
+        }
+        keyHashes[keyCount++] = entry.hashKey();
+        if (entry.isTombstone()) {
+            section.layout.setHasTombstones(true);
+        }
+        if (family.access == Family.Access.VERSION_BOUNDED) {
+            pageMaxVersion = Math.max(pageMaxVersion, entry.getVersion());
+        }
+        if (page.getSize() >= options.pageBytes()) {
+            finishPage(section);
+            // A merge step may exceed fileBytes, and splitting there would leave a small remainder.
+            if (footer.getPagesSize() >= 2 * options.fileBytes()) {
+                finishSection(section);
+            }
+        }
+    }
+
+    private void finishPage(EncodedSection section) {
+        byte[] bytes = page.finishPage();
+        section.pages.add(bytes);
+        section.layout.setMaxVersion(Math.max(section.layout.getMaxVersion(), pageMaxVersion));
+        footer.addPage(bytes, page.copyLastKey(), pageMaxVersion);
+        pageMaxVersion = 0;
+    }
+
+    private void finishSection(EncodedSection section) {
+        if (page.getSize() > 0) {
+            finishPage(section);
+        }
+        int bitsPerKey = family.access == Family.Access.POINT
+                ? BloomFilter.PRECISE_BITS_PER_KEY
+                : BloomFilter.DEFAULT_BITS_PER_KEY;
+        section.footer = footer.encodeFooter(BloomFilter.buildFilter(keyHashes, keyCount, bitsPerKey));
+        section.endKey = ByteArrays.getSuccessor(page.copyLastKey());
+        section.layout
+                .setPagesSize(footer.getPagesSize())
+                .setFooterSize(section.footer.length)
+                .setFooterChecksum(ByteArrays.computeChecksum(section.footer));
+        sections.add(section);
+        currentSection = null;
+        footer = new SectionFooter.Encoder();
+        keyCount = 0;
+    }
+}
