@@ -41,6 +41,8 @@ final class Dispatcher {
     private final LogPositionFetcher logPositionFetcher;
     private final ClientCounters.Recorder counters = new ClientCounters.Recorder();
     private final AtomicLong pendingBytes = new AtomicLong();
+    // Guarded by this.
+    private @Nullable RetryLoop discovery;
 
     Dispatcher(Options options, Environment environment, Transport transport, Executor callbackExecutor) {
         this.options = options;
@@ -114,6 +116,27 @@ final class Dispatcher {
 
     CompletableFuture<Response> fetchLogPosition(String database) {
         return logPositionFetcher.fetchLogPosition(database);
+    }
+
+    boolean hasConnected() {
+        return router.hasConnected();
+    }
+
+    /**
+     * Finds a live node, with one request for all waiting calls. The first connection of a process is slow enough to
+     * look like a silent node, and a mutation sent on it would be re-sent to every endpoint.
+     */
+    CompletableFuture<Response> discoverCluster() {
+        RetryLoop retryLoop;
+        synchronized (this) {
+            if (discovery != null && !discovery.getResponse().isDone()) {
+                return discovery.getResponse();
+            }
+            retryLoop = newRetryLoop(Router.STATUS_REQUEST, computeDeadline());
+            discovery = retryLoop;
+        }
+        retryLoop.start();
+        return retryLoop.getResponse();
     }
 
     String generateRequestId() {

@@ -43,8 +43,33 @@ final class MutationOperation implements Call.Operation, Poller.Task {
         } else if (hasKey) {
             dispatcher.getPoller().addTask(this);
             dispatcher.fetchLogPosition(request.getDatabase()).thenAccept(this::handleLogPosition);
-        } else {
+        } else if (dispatcher.hasConnected()) {
             runStep(request, this::handleResponse);
+        } else {
+            dispatcher.getPoller().addTask(this);
+            dispatcher.discoverCluster().thenAccept(this::handleDiscovery);
+        }
+    }
+
+    private void handleDiscovery(Response status) {
+        if (dispatcher.hasConnected()) {
+            runStep(request, this::handleResponse);
+        } else {
+            failBeforeSend(FailureCode.UNREACHABLE, status.getFailure().getMessage());
+        }
+    }
+
+    /** Ends the call with {@code code} if no step has started, and otherwise aborts the current step. */
+    private void failBeforeSend(FailureCode code, String reason) {
+        RetryLoop step;
+        synchronized (this) {
+            abortReason = reason;
+            step = currentStep;
+        }
+        if (step == null) {
+            handleResponse(Failures.newResponse(code, reason), false);
+        } else {
+            step.abort(reason);
         }
     }
 
@@ -141,7 +166,7 @@ final class MutationOperation implements Call.Operation, Poller.Task {
         }
     }
 
-    /** Enforces the deadline during the wait for the shared log position. Each later step enforces it itself. */
+    /** Enforces the deadline during the wait for a shared request. Each later step enforces it itself. */
     @Override
     public boolean poll(long nowNanos) {
         synchronized (this) {
@@ -150,27 +175,17 @@ final class MutationOperation implements Call.Operation, Poller.Task {
             }
         }
         if (nowNanos >= deadlineNanos) {
-            completeAsUncertain(Failures.newFailure(
-                            FailureCode.TIMEOUT,
-                            "No leader answered within the timeout of "
-                                    + dispatcher.getTimeout().toMillis() + " ms")
-                    .build());
+            failBeforeSend(
+                    FailureCode.UNREACHABLE,
+                    "No leader answered within the timeout of "
+                            + dispatcher.getTimeout().toMillis() + " ms");
         }
         return !response.isDone();
     }
 
     @Override
     public void abort(String reason) {
-        RetryLoop step;
-        synchronized (this) {
-            abortReason = reason;
-            step = currentStep;
-        }
-        if (step == null) {
-            handleResponse(Failures.newResponse(FailureCode.ABORTED, reason), false);
-        } else {
-            step.abort(reason);
-        }
+        failBeforeSend(FailureCode.ABORTED, reason);
     }
 
     @Override

@@ -57,8 +57,9 @@ final class NodeState {
     }
 
     /** Returns whether a probe is due. If so, the caller must send one and then call {@link #finishProbe}. */
-    synchronized boolean tryStartProbe(long nowNanos) {
-        if (isProbePending || nowNanos - probeStartNanos < (isSuspected ? probeIntervalNanos : SILENCE_NANOS)) {
+    synchronized boolean tryStartProbe(long nowNanos, long minIntervalNanos) {
+        long intervalNanos = Math.max(minIntervalNanos, isSuspected ? probeIntervalNanos : 0);
+        if (isProbePending || nowNanos - probeStartNanos < intervalNanos) {
             return false;
         }
         isProbePending = true;

@@ -33,7 +33,8 @@ final class OutcomeClassifier {
         Failure failure = response.getFailure();
         // An earlier process may have sent the caller's id or key.
         boolean isDoubtful = hasKey || hasCallerId || hasDoubtfulAttempt;
-        boolean isKeyFenced = failure.getLogPosition() != 0;
+        // The refusal of a caller's id may be older than this call, and so may its fence.
+        boolean isKeyFenced = failure.getLogPosition() != 0 && !(hasCallerId && response.getReplayed());
         return switch (failure.getOutcomeClass()) {
             // R11(a): the ledger returns a recorded refusal to every other attempt.
             case REFUSED -> hasKey && !isKeyFenced ? Verdict.KEY_UNRESOLVED : Verdict.REJECTED;

@@ -23,6 +23,10 @@ final class RetryLoop implements Poller.Task {
     /** The time that a node gets to answer or redirect its pending requests after the leader changed. */
     private static final long LEADER_CHANGE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    /** The time for which a replayed result waits for the original, which a pending attempt may be about to get. */
+    private static final long REPLAY_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long MIN_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final int MAX_INTERNAL_FAILURES = 5;
 
     private final Dispatcher dispatcher;
@@ -35,7 +39,10 @@ final class RetryLoop implements Poller.Task {
     // Guarded by this.
     private @Nullable Attempt latestAttempt;
     private @Nullable Failure lastFailure;
+    private @Nullable Response replayedResult;
+    private long replayDeadlineNanos;
     private boolean isFinished;
+    private int pendingCount;
     private int attemptCount;
     private int notAdmittedCount;
     private int internalFailureCount;
@@ -70,15 +77,18 @@ final class RetryLoop implements Poller.Task {
         finish(Failures.newResponse(FailureCode.ABORTED, reason));
     }
 
-    void finish(Response finalResponse) {
+    void finish(Response result) {
+        Response finalResponse;
         synchronized (this) {
             isFinished = true;
+            finalResponse = replayedResult != null && result.hasFailure() ? replayedResult : result;
         }
         response.complete(finalResponse);
     }
 
     @Override
     public boolean poll(long nowNanos) {
+        releaseReplayedResult(nowNanos);
         if (response.isDone()) {
             return false;
         }
@@ -97,16 +107,21 @@ final class RetryLoop implements Poller.Task {
 
     private synchronized Router.@Nullable Selection selectResend(long nowNanos) {
         Attempt attempt = latestAttempt;
-        if (attempt == null) {
+        if (attempt == null || replayedResult != null) {
             return null;
         }
         NodeState node = attempt.selection.node();
         long leaderChangeAgeNanos = router.getLeaderChangeAge(attempt.selection);
         if (attempt.hasFailed) {
-            boolean isDue = nowNanos >= attempt.retryNanos || (leaderChangeAgeNanos >= 0 && !attempt.hasRetryDelay);
-            return isDue ? router.selectNode(request, node) : null;
+            router.refreshRoute(attempt.selection, Math.max(MIN_REFRESH_NANOS, backoffNanos / 8));
+            if (leaderChangeAgeNanos >= 0 && !attempt.isOverloaded) {
+                return router.selectNode(request, null);
+            }
+            // Another node would only forward the request to the same overloaded leader.
+            boolean retriesLeader = attempt.isOverloaded && node == attempt.selection.leader();
+            return nowNanos >= attempt.retryNanos ? router.selectNode(request, retriesLeader ? null : node) : null;
         }
-        router.checkLiveness(node, attempt.startNanos);
+        router.checkLiveness(attempt.selection, attempt.startNanos);
         if (node.isSuspected()) {
             Router.Selection alternative = router.selectNode(request, node);
             if (!alternative.node().isSuspected()) {
@@ -129,16 +144,41 @@ final class RetryLoop implements Poller.Task {
             }
             latestAttempt = attempt;
             attemptCount++;
+            pendingCount++;
         }
         router.send(selection, request, deadlineNanos - attempt.startNanos)
                 .thenAccept(result -> handleResponse(attempt, result));
     }
 
     private void handleResponse(Attempt attempt, Response result) {
-        if (!result.hasFailure()) {
-            policy.recordSuccess();
+        long nowNanos = dispatcher.getPoller().getTimeNanos();
+        if (recordResponse(attempt, result, nowNanos)) {
             finish(result);
-        } else if (!scheduleRetry(attempt, result.getFailure())) {
+        } else {
+            releaseReplayedResult(nowNanos);
+        }
+    }
+
+    /** Returns whether {@code result} is final. */
+    private synchronized boolean recordResponse(Attempt attempt, Response result, long nowNanos) {
+        pendingCount--;
+        if (result.hasFailure()) {
+            return !scheduleRetry(attempt, result.getFailure());
+        }
+        policy.recordSuccess();
+        if (result.getReplayed() && replayedResult == null) {
+            replayedResult = result;
+            replayDeadlineNanos = nowNanos + REPLAY_GRACE_NANOS;
+        }
+        return !result.getReplayed();
+    }
+
+    private void releaseReplayedResult(long nowNanos) {
+        Response result;
+        synchronized (this) {
+            result = pendingCount == 0 || nowNanos >= replayDeadlineNanos ? replayedResult : null;
+        }
+        if (result != null) {
             finish(result);
         }
     }
@@ -155,7 +195,7 @@ final class RetryLoop implements Poller.Task {
             lastFailure = failure;
             backoffNanos = policy.increaseBackoff(backoffNanos);
             attempt.hasFailed = true;
-            attempt.hasRetryDelay = failure.getRetryDelayMs() != 0;
+            attempt.isOverloaded = failure.getCode() == FailureCode.OVERLOADED;
             attempt.retryNanos = dispatcher.getPoller().getTimeNanos() + policy.computeDelay(backoffNanos, failure);
         }
         return isRetryable;
@@ -173,7 +213,7 @@ final class RetryLoop implements Poller.Task {
         final Router.Selection selection;
         final long startNanos;
         boolean hasFailed;
-        boolean hasRetryDelay;
+        boolean isOverloaded;
         long retryNanos;
 
         Attempt(Router.Selection selection, long startNanos) {

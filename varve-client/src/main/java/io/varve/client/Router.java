@@ -26,6 +26,8 @@ final class Router {
     /** The receiving node uploads the blocks of a larger request, so it need not be the leader. */
     private static final int MAX_LEADER_ROUTED_BYTES = 1 << 20;
 
+    private static final int PROBES_PER_ATTEMPT_AGE = 6;
+    private static final long STANDBY_PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     static final Request STATUS_REQUEST = Request.newBuilder()
             .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
@@ -64,11 +66,7 @@ final class Router {
         ShardMap.Route route = isBulk ? ShardMap.Route.UNKNOWN : shardMap.getRoute(shard);
         NodeState leader = route.leader();
         Requests.Kind kind = Requests.getKind(request);
-        // Another node can answer a read itself, but would only forward a mutation to the same leader.
-        if (leader != null && checkUsable(leader) && (leader != failedNode || kind != Requests.Kind.READ)) {
-            if (failedNode != null) {
-                probeNode(leader);
-            }
+        if (leader != null && checkUsable(leader) && leader != failedNode) {
             return new Selection(leader, shard, leader);
         }
         NodeState standby = route.standby();
@@ -82,7 +80,7 @@ final class Router {
         boolean usesFallback = readFallback != null
                 && kind == Requests.Kind.READ
                 && failedNode != fallbackNode
-                && (node.isSuspected() || !prefersStandby);
+                && (node.isSuspected() || node == failedNode || !prefersStandby);
         return new Selection(usesFallback ? fallbackNode : node, shard, leader);
     }
 
@@ -103,20 +101,29 @@ final class Router {
     long getLeaderChangeAge(Selection selection) {
         ShardMap.Route route = shardMap.getRoute(selection.shard());
         NodeState leader = route.leader();
-        if (selection.leader() == null || leader == null) {
-            return -1;
-        }
-        if (leader.isSuspected()) {
-            probeNode(selection.node());
-            return -1;
-        }
-        return leader == selection.leader() ? -1 : poller.getTimeNanos() - route.changeNanos();
+        boolean isReplaced =
+                selection.leader() != null && leader != null && leader != selection.leader() && !leader.isSuspected();
+        return isReplaced ? poller.getTimeNanos() - route.changeNanos() : -1;
     }
 
-    /** Probes {@code node} if it has been silent since an attempt that was sent at {@code sendNanos}. */
-    void checkLiveness(NodeState node, long sendNanos) {
-        if (node.detectSilence(sendNanos, poller.getTimeNanos())) {
-            probeNode(node);
+    /** Asks the standby, which is the first to know of a takeover, for the shard map. */
+    void refreshRoute(Selection selection, long intervalNanos) {
+        NodeState standby = shardMap.getRoute(selection.shard()).standby();
+        probeNode(standby == null || standby.isSuspected() ? selection.node() : standby, intervalNanos);
+    }
+
+    /** Sends the probes that an attempt, unanswered since {@code sendNanos}, justifies. */
+    void checkLiveness(Selection selection, long sendNanos) {
+        long nowNanos = poller.getTimeNanos();
+        long ageNanos = nowNanos - sendNanos;
+        long intervalNanos = Math.max(NodeState.SILENCE_NANOS, ageNanos / PROBES_PER_ATTEMPT_AGE);
+        if (selection.node().detectSilence(sendNanos, nowNanos)) {
+            probeNode(selection.node(), intervalNanos);
+        }
+        // A leader that is cut off from its peers answers probes and does not know that it was replaced.
+        NodeState leader = selection.leader();
+        if (leader != null && (leader.isSuspected() || ageNanos >= STANDBY_PROBE_AGE_NANOS)) {
+            refreshRoute(selection, intervalNanos);
         }
     }
 
@@ -174,9 +181,13 @@ final class Router {
         return true;
     }
 
-    /** Tests {@code node} and refreshes the shard map, at a limited rate. Nodes answer the probe from memory. */
     private void probeNode(NodeState node) {
-        if (node != fallbackNode && node.tryStartProbe(poller.getTimeNanos())) {
+        probeNode(node, NodeState.SILENCE_NANOS);
+    }
+
+    /** Tests {@code node} and refreshes the shard map, at a limited rate. Nodes answer the probe from memory. */
+    private void probeNode(NodeState node, long minIntervalNanos) {
+        if (node != fallbackNode && node.tryStartProbe(poller.getTimeNanos(), minIntervalNanos)) {
             // The caller may hold a lock.
             eventLoop.execute(
                     () -> send(new Selection(node, ShardMap.UNKNOWN_SHARD, null), STATUS_REQUEST, PROBE_TIMEOUT_NANOS)

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.protocol.Limits;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListTables;
 import io.varve.protocol.v1.ReadBlock;
@@ -53,11 +54,13 @@ public final class Snapshot {
 
     /** Returns the uncompressed, verified content of a block, or throws {@link NotFoundException}. */
     public byte[] readBlock(String table, long blockId) {
-        return startReadBlock(table, blockId, Snapshot::decodeContent).awaitResult();
+        return startReadBlock(table, blockId, Limits.MAX_STORED_BLOCK_BYTES, Snapshot::decodeContent)
+                .awaitResult();
     }
 
     public CompletableFuture<byte[]> readBlockAsync(String table, long blockId) {
-        return startReadBlock(table, blockId, Snapshot::decodeContent).toFuture();
+        return startReadBlock(table, blockId, Limits.MAX_STORED_BLOCK_BYTES, Snapshot::decodeContent)
+                .toFuture();
     }
 
     /** Reads all blocks of {@code table} in id order, at most 256 blocks or 128 MiB ahead of the consumer. */
@@ -67,8 +70,9 @@ public final class Snapshot {
 
     /** Like {@link #scanBlocks(String)}, but reads only {@code blocks}, such as those whose metadata matches a filter. */
     public Iterable<Block> scanBlocks(String table, Iterable<BlockInfo> blocks) {
-        return () ->
-                new BlockScan(blocks.iterator(), block -> startReadBlock(table, block.getId(), Block::fromResponse));
+        return () -> new BlockScan(
+                blocks.iterator(),
+                block -> startReadBlock(table, block.getId(), block.getStoredSize(), Block::fromResponse));
     }
 
     private Call<TableInfo> startGetTable(String table) {
@@ -81,9 +85,12 @@ public final class Snapshot {
         return ListBlocks.newBuilder().setVersion(version).setTable(table);
     }
 
-    private <T> Call<T> startReadBlock(String table, long blockId, Function<Response, T> decoder) {
-        ReadBlock.Builder read =
-                ReadBlock.newBuilder().setVersion(version).setTable(table).setBlockId(blockId);
+    private <T> Call<T> startReadBlock(String table, long blockId, int maxStoredSize, Function<Response, T> decoder) {
+        ReadBlock.Builder read = ReadBlock.newBuilder()
+                .setVersion(version)
+                .setTable(table)
+                .setBlockId(blockId)
+                .setMaxStoredSize(maxStoredSize);
         return database.startRead(Request.newBuilder().setReadBlock(read), decoder);
     }
 

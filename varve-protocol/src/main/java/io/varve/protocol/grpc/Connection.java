@@ -80,7 +80,7 @@ final class Connection {
         long queuedBytes = unsentBytes.get();
         if (queuedBytes >= MAX_QUEUED_BYTES) {
             call.fail(
-                    FailureCode.UNREACHABLE,
+                    FailureCode.OVERLOADED,
                     "Send queue for " + address + " holds " + queuedBytes + " bytes; the limit is " + MAX_QUEUED_BYTES);
             return true;
         }

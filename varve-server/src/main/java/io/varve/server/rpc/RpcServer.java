@@ -99,7 +99,10 @@ public final class RpcServer implements AutoCloseable {
 
     /** Refuses new requests, waits up to two seconds to send the responses to earlier ones, and disconnects. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (isClosing) {
+            return;
+        }
         isClosing = true;
         health.enterTerminalState();
         server.shutdown();

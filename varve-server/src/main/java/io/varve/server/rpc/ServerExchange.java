@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private static final long MAX_RESERVED_BYTES = 256 << 20;
+    /** The limit while the connection accepts no more responses. */
+    private static final long MAX_BLOCKED_RESERVED_BYTES = 32 << 20;
+
     private static final int SMALL_RESPONSE_BYTES = 1 << 10;
     private static final int PAGE_RESPONSE_BYTES = 256 << 10;
     private static final Response DRAINING = Failures.newResponse(FailureCode.UNREACHABLE, "The node is shutting down");
@@ -115,7 +118,7 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
             return;
         }
         for (; nextRequestIndex < batch.getRequestsCount(); nextRequestIndex++) {
-            if (reservedBytes >= MAX_RESERVED_BYTES) {
+            if (reservedBytes >= (call.isReady() ? MAX_RESERVED_BYTES : MAX_BLOCKED_RESERVED_BYTES)) {
                 return;
             }
             dispatchRequest(batch.getCallIds(nextRequestIndex), batch.getRequests(nextRequestIndex));
@@ -127,17 +130,32 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private void dispatchRequest(long callId, Request request) {
         int byteCount = request.getSerializedSize() + estimateResponseSize(request);
         reservedBytes += byteCount;
+        int maxBlockSize = getMaxBlockSize(request);
         CompletableFuture<Response> future =
                 isDraining ? CompletableFuture.completedFuture(DRAINING) : handler.handle(request);
         future.thenAccept(response -> {
-            replies.add(new Reply(callId, response, byteCount));
+            replies.add(new Reply(callId, limitBlockSize(response, maxBlockSize), byteCount));
             scheduleFlush();
         });
     }
 
+    private static Response limitBlockSize(Response response, int maxBlockSize) {
+        int size = response.getBlockContent().getData().size();
+        return size <= maxBlockSize
+                ? response
+                : Failures.newResponse(
+                        FailureCode.INVALID_ARGUMENT,
+                        "Stored block size is " + size + " bytes; max_stored_size is " + maxBlockSize);
+    }
+
+    private static int getMaxBlockSize(Request request) {
+        int size = request.getReadBlock().getMaxStoredSize();
+        return size > 0 ? Math.min(size, Limits.MAX_STORED_BLOCK_BYTES) : Limits.MAX_STORED_BLOCK_BYTES;
+    }
+
     private static int estimateResponseSize(Request request) {
         if (request.hasReadBlock()) {
-            return request.hasInternal() ? Limits.MAX_BLOCK_METADATA_BYTES : Limits.MAX_STORED_BLOCK_BYTES;
+            return Limits.MAX_BLOCK_METADATA_BYTES + (request.hasInternal() ? 0 : getMaxBlockSize(request));
         }
         return switch (Requests.getKind(request)) {
             case MUTATION, LEADER_READ -> SMALL_RESPONSE_BYTES;

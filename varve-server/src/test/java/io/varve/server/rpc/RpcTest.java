@@ -1,0 +1,310 @@
+package io.varve.server.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.varve.protocol.Failures;
+import io.varve.protocol.Limits;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Requests;
+import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.ReadBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RequestBatch;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.ResponseBatch;
+import io.varve.protocol.v1.VarveGrpc;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@link GrpcTransport} against {@link RpcServer}, over loopback sockets. */
+@Timeout(60)
+class RpcTest {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(50);
+
+    @AutoClose
+    private final GrpcTransport transport = GrpcTransport.forClient();
+
+    private final BlockingQueue<CompletableFuture<Response>> heldResponses = new LinkedBlockingQueue<>();
+    private volatile RequestHandler handler = request -> CompletableFuture.supplyAsync(() -> newEcho(request));
+
+    @AutoClose
+    private RpcServer server = startServer(0);
+
+    private final int port = server.getPort();
+    private final String address = "127.0.0.1:" + port;
+
+    @AutoClose("shutdownNow")
+    private final ManagedChannel channel =
+            ManagedChannelBuilder.forAddress("127.0.0.1", port).usePlaintext().build();
+
+    @Test
+    void matchesResponsesToConcurrentRequests() {
+        List<Request> requests = IntStream.range(0, 20_000)
+                .mapToObj(index -> newRequest(index, index % 1000 == 0 ? 1 << 20 : 100))
+                .toList();
+
+        List<CompletableFuture<Response>> responses =
+                requests.parallelStream().map(this::send).toList();
+
+        assertThat(Futures.collectResults(responses).join())
+                .isEqualTo(requests.stream().map(RpcTest::newEcho).toList());
+    }
+
+    @Test
+    void carriesRequestOfMaximumSize() {
+        Request request = newRequest(1, Limits.MAX_REQUEST_BYTES);
+
+        assertThat(send(request).join()).isEqualTo(newEcho(request));
+    }
+
+    @Test
+    void acceptsInternalFieldsOnlyOnPeerService() {
+        Request forwarded = newRequest(1, 1).toBuilder()
+                .setInternal(InternalContext.getDefaultInstance())
+                .build();
+        Request peer =
+                Request.newBuilder().setPeer(PeerRequest.getDefaultInstance()).build();
+        try (GrpcTransport peerTransport = GrpcTransport.forPeer()) {
+            for (Request request : List.of(forwarded, peer)) {
+                assertFailure(send(request).join(), FailureCode.INVALID_ARGUMENT);
+                assertFailure(VarveGrpc.newBlockingStub(channel).execute(request), FailureCode.INVALID_ARGUMENT);
+                assertThat(peerTransport.send(address, request, TIMEOUT_NANOS).join())
+                        .isEqualTo(newEcho(request));
+            }
+        }
+    }
+
+    @Test
+    void servesUnaryCalls() {
+        assertThat(VarveGrpc.newBlockingStub(channel).execute(newRequest(7, 10)))
+                .isEqualTo(newEcho(newRequest(7, 10)));
+    }
+
+    @Test
+    void isolatesHandlerException() throws InterruptedException {
+        holdResponses();
+        CompletableFuture<Response> other = send(newRequest(1, 1));
+        CompletableFuture<Response> held = heldResponses.take();
+        handler = request -> {
+            throw new IllegalStateException("Deliberate handler failure");
+        };
+
+        assertFailure(send(newRequest(2, 1)).join(), FailureCode.INTERNAL);
+        held.complete(newEcho(newRequest(1, 1)));
+        assertThat(other.join().getReceipt().getVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void reportsTimeoutForSentRequest() {
+        send(newRequest(1, 1)).join();
+        holdResponses();
+
+        assertFailure(
+                transport
+                        .send(address, newRequest(2, 1), TimeUnit.MILLISECONDS.toNanos(300))
+                        .join(),
+                FailureCode.TIMEOUT);
+    }
+
+    @Test
+    void reportsUnreachableIfHandshakeNeverCompletes() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Response response = transport
+                    .send("127.0.0.1:" + silent.getLocalPort(), newRequest(1, 1), TimeUnit.MILLISECONDS.toNanos(300))
+                    .join();
+
+            assertFailure(response, FailureCode.UNREACHABLE);
+        }
+    }
+
+    @Test
+    void distinguishesLostFromUnsentRequestsAndReconnects() throws InterruptedException {
+        holdResponses();
+        CompletableFuture<Response> sent = send(newRequest(1, 1));
+        heldResponses.take();
+
+        server.close();
+        assertFailure(sent.join(), FailureCode.CONNECTION_LOST);
+        assertFailure(send(newRequest(2, 1)).join(), FailureCode.UNREACHABLE);
+
+        Queue<Request> received = new ConcurrentLinkedQueue<>();
+        handler = request -> {
+            received.add(request);
+            return CompletableFuture.completedFuture(newEcho(request));
+        };
+        server = startServer(port);
+        assertThat(send(newRequest(3, 1)).join().getReceipt().getVersion()).isEqualTo(3);
+        assertThat(received).containsExactly(newRequest(3, 1));
+    }
+
+    @Test
+    void flushesResponsesOnClose() throws InterruptedException {
+        holdResponses();
+        CompletableFuture<Response> sent = send(newRequest(1, 1));
+        CompletableFuture<Response> held = heldResponses.take();
+        handler = request -> CompletableFuture.completedFuture(newEcho(request));
+
+        CompletableFuture<Void> closing = CompletableFuture.runAsync(server::close);
+        Response refusal;
+        do {
+            refusal = send(newRequest(2, 1)).join();
+        } while (!refusal.hasFailure());
+        held.complete(newEcho(newRequest(1, 1)));
+
+        assertFailure(refusal, FailureCode.UNREACHABLE);
+        assertThat(sent.join().getReceipt().getVersion()).isEqualTo(1);
+        closing.join();
+    }
+
+    @Test
+    void failsPendingRequestsWhenTransportCloses() throws InterruptedException {
+        holdResponses();
+        CompletableFuture<Response> sent = send(newRequest(1, 1));
+        heldResponses.take();
+
+        transport.close();
+
+        assertFailure(sent.join(), FailureCode.CONNECTION_LOST);
+        assertFailure(send(newRequest(2, 1)).join(), FailureCode.UNREACHABLE);
+    }
+
+    @Test
+    void stopsDispatchingUntilSlowReaderResumes() throws InterruptedException {
+        int requestCount = 500;
+        Response block = Response.newBuilder()
+                .setBlockContent(BlockContent.newBuilder().setData(ByteString.copyFrom(new byte[256 << 10])))
+                .build();
+        CountDownLatch undispatched = new CountDownLatch(requestCount);
+        handler = request -> {
+            undispatched.countDown();
+            return CompletableFuture.completedFuture(block);
+        };
+        RequestBatch.Builder batch = RequestBatch.newBuilder();
+        IntStream.range(0, requestCount)
+                .forEach(id -> batch.addCallIds(id)
+                        .addRequestsBuilder()
+                        .getReadBlockBuilder()
+                        .setBlockId(id));
+        CompletableFuture<Status> status = new CompletableFuture<>();
+
+        ClientCall<RequestBatch, ResponseBatch> call = sendBatchWithoutReading(batch.build(), status);
+
+        assertThat(undispatched.await(1, TimeUnit.SECONDS)).isFalse();
+        call.request(requestCount);
+        assertThat(status.join().getCode()).isEqualTo(Status.Code.OK);
+        assertThat(undispatched.getCount()).isZero();
+    }
+
+    @Test
+    void refusesBlockAboveDeclaredSize() {
+        Response block = Response.newBuilder()
+                .setBlockContent(BlockContent.newBuilder().setData(ByteString.copyFrom(new byte[100])))
+                .build();
+        handler = request -> CompletableFuture.completedFuture(block);
+        Request.Builder read = Request.newBuilder();
+
+        assertThat(send(read.setReadBlock(ReadBlock.newBuilder().setMaxStoredSize(100))
+                                .build())
+                        .join())
+                .isEqualTo(block);
+        assertFailure(
+                send(read.setReadBlock(ReadBlock.newBuilder().setMaxStoredSize(99))
+                                .build())
+                        .join(),
+                FailureCode.INVALID_ARGUMENT);
+    }
+
+    @Test
+    void closesStreamOnBatchWithoutCallIds() {
+        CompletableFuture<Status> status = new CompletableFuture<>();
+
+        sendBatchWithoutReading(
+                RequestBatch.newBuilder().addRequests(newRequest(1, 1)).build(), status);
+
+        assertThat(status.join().getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    }
+
+    private ClientCall<RequestBatch, ResponseBatch> sendBatchWithoutReading(
+            RequestBatch batch, CompletableFuture<Status> closeStatus) {
+        ClientCall<RequestBatch, ResponseBatch> call =
+                channel.newCall(VarveGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        closeStatus.complete(status);
+                    }
+                },
+                new Metadata());
+        call.sendMessage(batch);
+        call.halfClose();
+        return call;
+    }
+
+    private RpcServer startServer(int listenPort) {
+        return RpcServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), listenPort),
+                request -> handler.handle(request));
+    }
+
+    private void holdResponses() {
+        handler = request -> {
+            CompletableFuture<Response> response = new CompletableFuture<>();
+            heldResponses.add(response);
+            return response;
+        };
+    }
+
+    private CompletableFuture<Response> send(Request request) {
+        return transport.send(address, request, TIMEOUT_NANOS);
+    }
+
+    private static void assertFailure(Response response, FailureCode expectedCode) {
+        assertThat(response).matches(actual -> Failures.hasCode(actual, expectedCode), expectedCode.name());
+    }
+
+    private static Request newRequest(long sequence, int blockSize) {
+        Request.Builder request = Request.newBuilder().setLogPosition(sequence);
+        request.getCommitBuilder()
+                .addChangesBuilder()
+                .addAddedBlocksBuilder()
+                .setData(UnsafeByteOperations.unsafeWrap(new byte[blockSize]));
+        return request.build();
+    }
+
+    private static Response newEcho(Request request) {
+        return Response.newBuilder()
+                .setReceipt(CommitReceipt.newBuilder()
+                        .setVersion(request.getLogPosition())
+                        .setFirstBlockId(Requests.countBlockBytes(request)))
+                .build();
+    }
+}
