@@ -69,7 +69,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         if (winner.objectSize() == bytes.remaining()
                 && winner.bytes().equals(bytes.slice(bytes.limit() - suffixSize, suffixSize))) {
             completeOperation(Optional.of(winner.token()));
-        } else if (winner.equals(previousWinner)) {
+        } else if (winner.objectSize() != bytes.remaining() || winner.equals(previousWinner)) {
             completeOperation(Optional.empty());
         } else {
             // A read that was damaged in transit must not cost a leader its epoch.

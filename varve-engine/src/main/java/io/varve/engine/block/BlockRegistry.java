@@ -1,0 +1,74 @@
+package io.varve.engine.block;
+
+import io.varve.engine.format.ObjectEntry;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.ShardCounter;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.UploadedObject;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records which objects hold referenced blocks. An object without an entry may be reclaimed (R14). */
+public final class BlockRegistry {
+    private static final StateFamily<ObjectEntry> OBJECTS = new StateFamily<>(Family.OBJECTS, ObjectEntry.parser());
+
+    private BlockRegistry() {}
+
+    /** Takes over the inline or uploaded blocks of {@code request}, and returns their locations in order. */
+    public static List<BlockLocation> registerBlocks(Decision decision, Request request) {
+        List<BlockLocation> locations = new ArrayList<>();
+        if (request.getInternal().getUploadsCount() > 0) {
+            request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload, locations));
+            return locations;
+        }
+        for (TableChange change : Requests.getChanges(request)) {
+            for (NewBlock block : change.getAddedBlocksList()) {
+                locations.add(decision.addInlineBlock(block.getData()));
+            }
+        }
+        return locations;
+    }
+
+    /** Registers the object {@code name}, whose blocks have {@code blockSizes}. */
+    public static void registerObject(WriteBatch batch, String name, List<Integer> blockSizes) {
+        OBJECTS.put(
+                batch,
+                Keys.encode(name),
+                ObjectEntry.newBuilder().addAllBlockSizes(blockSizes).build());
+    }
+
+    public static boolean isRegistered(IndexView view, String name) {
+        return view.get(Family.OBJECTS, Keys.encode(name)) != null;
+    }
+
+    private static void registerUpload(Decision decision, UploadedObject upload, List<BlockLocation> locations) {
+        long horizon = ShardCounter.UPLOAD_HORIZON.get(decision.getView());
+        if (upload.getGeneration() < horizon) {
+            throw new FailureException(
+                    FailureCode.UPLOAD_REQUIRED,
+                    "Upload generation " + upload.getGeneration() + " is below the horizon " + horizon);
+        }
+        registerObject(decision.getBatch(), upload.getObject(), upload.getBlockSizesList());
+        long offset = 0;
+        for (int index = 0; index < upload.getBlockSizesCount(); index++) {
+            locations.add(BlockLocation.newBuilder()
+                    .setObject(upload.getObject())
+                    .setOffset(offset)
+                    .setSize(upload.getBlockSizes(index))
+                    .setChecksum(upload.getBlockChecksums(index))
+                    .build());
+            offset += upload.getBlockSizes(index);
+        }
+    }
+}

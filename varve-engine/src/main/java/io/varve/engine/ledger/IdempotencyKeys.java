@@ -1,0 +1,44 @@
+package io.varve.engine.ledger;
+
+import io.varve.engine.format.KeyEntry;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.Request;
+
+/** The commits and fences of idempotency keys. Entries belong to the database name and are never removed. */
+final class IdempotencyKeys {
+    private static final StateFamily<KeyEntry> ENTRIES = new StateFamily<>(Family.IDEMPOTENCY_KEYS, KeyEntry.parser());
+
+    private IdempotencyKeys() {}
+
+    /** Returns the entry of {@code key}. An unused or empty key has neither a receipt nor a fence. */
+    static KeyEntry getEntry(IndexView view, String database, String key) {
+        KeyEntry entry = key.isEmpty() ? null : ENTRIES.get(view, encodeKey(database, key));
+        return entry == null ? KeyEntry.getDefaultInstance() : entry;
+    }
+
+    static void recordCommit(Decision decision, Request request, CommitReceipt receipt) {
+        KeyEntry entry = KeyEntry.newBuilder()
+                .setReceipt(receipt)
+                .setContentDigest(RequestDigests.digestContent(request))
+                .build();
+        ENTRIES.put(decision.getBatch(), encodeKey(request.getDatabase(), request.getIdempotencyKey()), entry);
+    }
+
+    /** Supersedes every call with {@code key} that began before this decision. Returns the position of the fence. */
+    static long recordFence(Decision decision, String database, String key) {
+        KeyEntry entry = KeyEntry.newBuilder()
+                .setFencePosition(decision.getLogPosition())
+                .build();
+        ENTRIES.put(decision.getBatch(), encodeKey(database, key), entry);
+        return entry.getFencePosition();
+    }
+
+    private static byte[] encodeKey(String database, String key) {
+        return Keys.append(Keys.encode(database), key);
+    }
+}

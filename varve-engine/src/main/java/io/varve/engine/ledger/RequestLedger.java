@@ -1,0 +1,81 @@
+package io.varve.engine.ledger;
+
+import io.varve.engine.format.LedgerEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.ShardCounter;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** The outcomes of request ids. Keys sort newest first, so trimming discards a suffix of the family. */
+public final class RequestLedger {
+    private static final StateFamily<LedgerEntry> LEDGER = new StateFamily<>(Family.LEDGER, LedgerEntry.parser());
+
+    private RequestLedger() {}
+
+    /**
+     * Drops the entries that were issued more than {@code retention} ago, by raising the horizon to just above the
+     * newest of them (R8). Returns the first key that no lookup can reach once the decision is durable.
+     */
+    public static byte[] trimEntries(Decision decision, Duration retention) {
+        long horizon = ShardCounter.LEDGER_HORIZON.get(decision.getView());
+        long cutoff = decision.getWallTimeMillis() - retention.toMillis();
+        if (cutoff > horizon) {
+            Cursor expired =
+                    decision.getView().scan(Family.LEDGER, getFirstKeyBefore(cutoff), getFirstKeyBefore(horizon));
+            if (expired.next()) {
+                horizon = Keys.invertOrder(ByteBuffer.wrap(expired.getKey()).getLong()) + 1;
+                ShardCounter.LEDGER_HORIZON.set(decision.getBatch(), horizon);
+            }
+        }
+        return getFirstKeyBefore(horizon);
+    }
+
+    /** Returns whether the ledger still holds every outcome with the issue time of {@code id}. */
+    static boolean isCovered(IndexView view, RequestId id) {
+        return id.getIssueTimeMillis() >= ShardCounter.LEDGER_HORIZON.get(view);
+    }
+
+    /** Returns the entry of {@code id}, or null if it provably never ran. Fails below the horizon (R8). */
+    static @Nullable LedgerEntry getEntry(IndexView view, String database, RequestId id) {
+        if (!isCovered(view, id)) {
+            throw new FailureException(
+                    FailureCode.LEDGER_EXPIRED,
+                    "Request " + id + " was issued at " + Instant.ofEpochMilli(id.getIssueTimeMillis())
+                            + ", before the ledger horizon "
+                            + Instant.ofEpochMilli(ShardCounter.LEDGER_HORIZON.get(view)));
+        }
+        return LEDGER.get(view, encodeKey(database, id));
+    }
+
+    static void putEntry(WriteBatch batch, String database, RequestId id, LedgerEntry entry) {
+        LEDGER.put(batch, encodeKey(database, id), entry);
+    }
+
+    static @Nullable RequestId parseId(Request request) {
+        return request.getRequestId().isEmpty() ? null : RequestId.parse(request.getRequestId());
+    }
+
+    private static byte[] encodeKey(String database, RequestId id) {
+        ByteBuffer key = ByteBuffer.allocate(Long.BYTES + Short.BYTES + Long.BYTES)
+                .putLong(Keys.invertOrder(id.getIssueTimeMillis()))
+                .putShort((short) id.uuid().getMostSignificantBits())
+                .putLong(id.uuid().getLeastSignificantBits());
+        return Keys.append(key.array(), database);
+    }
+
+    private static byte[] getFirstKeyBefore(long issueTimeMillis) {
+        return Keys.encode(Keys.invertOrder(issueTimeMillis - 1));
+    }
+}

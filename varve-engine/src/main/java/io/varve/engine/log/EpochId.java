@@ -1,0 +1,23 @@
+package io.varve.engine.log;
+
+import io.varve.engine.format.StoredEpoch;
+import java.util.HexFormat;
+
+/** One leader's tenure. The random suffix separates candidates that competed for the same number (R7). */
+public record EpochId(long number, long suffix) {
+    /** The epoch of a shard that has never had a leader. */
+    public static final EpochId INITIAL = new EpochId(0, 0);
+
+    static EpochId fromMessage(StoredEpoch message) {
+        return new EpochId(message.getNumber(), message.getSuffix());
+    }
+
+    StoredEpoch toMessage() {
+        return StoredEpoch.newBuilder().setNumber(number).setSuffix(suffix).build();
+    }
+
+    @Override
+    public String toString() {
+        return number + "-" + HexFormat.of().toHexDigits(suffix);
+    }
+}

@@ -1,0 +1,184 @@
+package io.varve.engine.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.ReplicationUpdate;
+import io.varve.engine.index.Index;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A prefix of a shard's chain: a root and the entries after its checkpoint. Confined to the shard's event loop. */
+public final class LogReplica {
+    private static final int MAX_EARLY_SEGMENTS = 256;
+    private static final long STREAMING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ShardLog log;
+    private final IndexCache indexCache;
+    private final SharedBarrier catchUpBarrier;
+    private final List<LogEntry> entries = new ArrayList<>();
+
+    /** Replicated segments that do not connect to {@link #entries} yet, by sequence. */
+    private final NavigableMap<Long, LogEntry.Segment> earlySegments = new TreeMap<>();
+
+    private @Nullable Root root;
+
+    // Records are applied only on demand, so a standby spends no CPU time on those that a checkpoint covers first.
+    private @Nullable Index index;
+    private int appliedEntryCount;
+    private OptionalLong lastSegmentNanos = OptionalLong.empty();
+
+    public LogReplica(ShardLog log, IndexCache indexCache) {
+        this.log = log;
+        this.indexCache = indexCache;
+        this.catchUpBarrier = SharedBarrier.newSerialBarrier(log.store(), this::readChain);
+    }
+
+    /** Reads the store until the replica holds every segment that is durable now. */
+    public CompletableFuture<Void> catchUp() {
+        return catchUpBarrier.awaitCheck();
+    }
+
+    public Root getRoot() {
+        return requireNonNull(root, "root");
+    }
+
+    /** Returns the first position that the replica does not hold. */
+    public LogPosition getEnd() {
+        return new Walk(getRoot().checkpoint(), entries).getEnd();
+    }
+
+    /** Returns the seals after the checkpoint. */
+    public List<LogEntry.Seal> getSeals() {
+        return entries.stream()
+                .filter(LogEntry.Seal.class::isInstance)
+                .map(LogEntry.Seal.class::cast)
+                .toList();
+    }
+
+    /** Returns the state at {@link #getEnd}. */
+    public Index getIndex() {
+        if (index == null) {
+            index = new Index(
+                    log.store(),
+                    indexCache,
+                    ShardLayout.getShardPrefix(log.shard()),
+                    getRoot().manifest());
+            appliedEntryCount = 0;
+        }
+        Index current = index;
+        for (; appliedEntryCount < entries.size(); appliedEntryCount++) {
+            if (entries.get(appliedEntryCount) instanceof LogEntry.Segment segment) {
+                try {
+                    current.applyRecords(segment.records());
+                } catch (IllegalArgumentException e) {
+                    index = null;
+                    throw new CorruptObjectException(
+                            log.getSlotKey(segment.position()), "has malformed records: " + e.getMessage());
+                }
+            }
+        }
+        return current;
+    }
+
+    /** Returns the state at {@link #getEnd} for a leader to modify. */
+    public Index takeIndex() {
+        Index taken = getIndex();
+        index = null;
+        return taken;
+    }
+
+    /** Applies an update from {@link ShardLog#encodeUpdate}, and reads the store if earlier updates were lost. */
+    public void applyUpdate(ReplicationUpdate update) {
+        if (update.hasRoot()) {
+            ByteString object = update.getRoot().getObject();
+            adoptRoot(log.decodeRoot(new StoredObject(
+                    ByteBuffer.wrap(object.toByteArray()), update.getRoot().getToken(), object.size())));
+            return;
+        }
+        lastSegmentNanos = OptionalLong.of(log.store().getEnvironment().nanoTime());
+        appendSegment(new LogEntry.Segment(
+                LogPosition.fromMessage(update.getSegment().getPosition()),
+                update.getSegment().getRecords()));
+        if (!earlySegments.isEmpty() && catchUpBarrier.isIdle()) {
+            catchUp();
+        }
+    }
+
+    /** Adds a durable segment. */
+    public void appendSegment(LogEntry.Segment segment) {
+        earlySegments.put(segment.position().sequence(), segment);
+        if (earlySegments.size() > MAX_EARLY_SEGMENTS) {
+            earlySegments.pollFirstEntry();
+        }
+        connectEarlySegments();
+    }
+
+    /** Moves to the checkpoint of {@code newRoot}, unless the replica knows a later revision. */
+    public void adoptRoot(Root newRoot) {
+        if (root != null && root.revision() >= newRoot.revision()) {
+            return;
+        }
+        boolean hasTrimmed = entries.removeIf(entry -> entry.position().isBefore(newRoot.checkpoint()));
+        if (hasTrimmed || root == null || !root.manifest().equals(newRoot.manifest())) {
+            index = null;
+        }
+        root = newRoot;
+        connectEarlySegments();
+    }
+
+    /** Returns whether a leader has recently sent segments, and none is missing. */
+    boolean isStreaming() {
+        return root != null
+                && earlySegments.isEmpty()
+                && lastSegmentNanos.isPresent()
+                && log.store().getEnvironment().nanoTime() - lastSegmentNanos.getAsLong() < STREAMING_TIMEOUT_NANOS;
+    }
+
+    /** Adopts a root that was current after {@code walk}, and the walk if it is valid. Returns whether it is. */
+    boolean acceptWalk(Walk walk, Root rootAfterWalk) {
+        adoptRoot(rootAfterWalk);
+        if (!walk.isValid(rootAfterWalk)) {
+            return false;
+        }
+        walk.entries().forEach(this::appendIfNext);
+        connectEarlySegments();
+        return true;
+    }
+
+    private CompletableFuture<Void> readChain() {
+        if (root == null) {
+            return log.readRoot().thenAccept(this::adoptRoot).thenCompose(ignored -> readChain());
+        }
+        return LogWalker.walkToGap(log, getEnd())
+                .thenCompose(walk -> log.readRoot().thenApply(rootAfterWalk -> acceptWalk(walk, rootAfterWalk)))
+                .thenCompose(isValid -> isValid ? CompletableFuture.completedFuture(null) : readChain());
+    }
+
+    private void connectEarlySegments() {
+        while (root != null && !earlySegments.isEmpty()) {
+            LogEntry.Segment segment = earlySegments.firstEntry().getValue();
+            if (getEnd().isBefore(segment.position())) {
+                return;
+            }
+            earlySegments.pollFirstEntry();
+            appendIfNext(segment);
+        }
+    }
+
+    private void appendIfNext(LogEntry entry) {
+        if (entry.position().equals(getEnd())) {
+            entries.add(entry);
+        }
+    }
+}

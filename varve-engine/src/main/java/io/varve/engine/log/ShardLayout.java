@@ -1,0 +1,67 @@
+package io.varve.engine.log;
+
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The names of a shard's objects. A name is a key relative to the shard's prefix. */
+public final class ShardLayout {
+    public static final String INDEX_DIRECTORY = "index/";
+
+    /** One list page, so that a sweep of recent slots does not list the whole history. */
+    public static final int SLOTS_PER_DIRECTORY = 1000;
+
+    private static final String EPOCH = "(\\d{1,18})-([0-9a-f]{16})";
+    private static final Pattern SLOT_NAME = Pattern.compile("log/" + EPOCH + "/(\\d{1,15})/(\\d{1,3})");
+    private static final Pattern INDEX_NAME = Pattern.compile(INDEX_DIRECTORY + EPOCH + "/[^/]+");
+
+    private ShardLayout() {}
+
+    public static String getShardPrefix(int shard) {
+        return "shards/" + shard + "/";
+    }
+
+    public static String getRootKey(int shard) {
+        return getShardPrefix(shard) + "root";
+    }
+
+    public static String getSlotName(LogPosition position) {
+        return getSlotDirectory(position) + position.slot() % SLOTS_PER_DIRECTORY;
+    }
+
+    public static String getSlotDirectory(LogPosition position) {
+        return "log/" + position.epoch() + "/" + position.slot() / SLOTS_PER_DIRECTORY + "/";
+    }
+
+    public static String getIndexDirectory(EpochId epoch) {
+        return INDEX_DIRECTORY + epoch + "/";
+    }
+
+    public static String getDataDirectory(long generation) {
+        return "data/" + generation + "/";
+    }
+
+    /** Returns the log slot that {@code name} denotes, if it denotes one. */
+    public static Optional<Slot> parseSlot(String name) {
+        Matcher matcher = SLOT_NAME.matcher(name);
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        long slot = Long.parseLong(matcher.group(3)) * SLOTS_PER_DIRECTORY + Long.parseLong(matcher.group(4));
+        return Optional.of(new Slot(parseEpoch(matcher), slot));
+    }
+
+    /** Returns the epoch that wrote the index file {@code name}, if it denotes one. */
+    public static Optional<EpochId> parseIndexEpoch(String name) {
+        Matcher matcher = INDEX_NAME.matcher(name);
+        return matcher.matches() ? Optional.of(parseEpoch(matcher)) : Optional.empty();
+    }
+
+    private static EpochId parseEpoch(Matcher matcher) {
+        return new EpochId(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)));
+    }
+
+    /** A log slot, which need not be part of the chain. */
+    public record Slot(EpochId epoch, long index) {}
+}

@@ -1,0 +1,197 @@
+package io.varve.engine.manifest;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.TableDefinition;
+import io.varve.engine.format.TableHead;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.Failures;
+import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TableDelta;
+import java.util.Iterator;
+
+/** Decides one commit: checks its preconditions and writes the records of the next version. */
+public final class Committer {
+    private final Decision decision;
+    private final IndexView view;
+    private final String name;
+    private final DatabaseEntry database;
+    private final long version;
+    private long nextBlockId;
+
+    private Committer(Decision decision, String name) {
+        this.decision = decision;
+        this.view = decision.getView();
+        this.name = name;
+        this.database = Databases.getDatabase(view, name);
+        this.version = database.getVersion() + 1;
+        this.nextBlockId = database.getNextBlockId();
+    }
+
+    public static Response decideCommit(Decision decision, Request request) {
+        Committer committer = new Committer(decision, request.getDatabase());
+        committer.checkPreconditions(request.getCommit());
+        return committer.writeVersion(
+                request,
+                request.getCommit(),
+                BlockRegistry.registerBlocks(decision, request).iterator());
+    }
+
+    private void checkPreconditions(Commit commit) {
+        if (commit.hasExpectedVersion() && commit.getExpectedVersion() != database.getVersion()) {
+            throw newConflict(FailureCode.VERSION_CONFLICT, "expected version " + commit.getExpectedVersion());
+        }
+        if (!commit.hasTablesUnchanged()) {
+            return;
+        }
+        long sinceVersion = commit.getTablesUnchanged().getSinceVersion();
+        if (sinceVersion < database.getFirstVersion() || sinceVersion > database.getVersion()) {
+            throw newConflict(FailureCode.VERSION_CONFLICT, "it has no version " + sinceVersion);
+        }
+        for (String table : commit.getTablesUnchanged().getTablesList()) {
+            TableHead head = Tables.HEADS.get(view, Tables.encodeTableKey(name, table));
+            if (head != null && head.getChangedVersion() > sinceVersion) {
+                throw newConflict(
+                        FailureCode.VERSION_CONFLICT, "table '" + table + "' changed after version " + sinceVersion);
+            }
+        }
+    }
+
+    private Response writeVersion(Request request, Commit commit, Iterator<BlockLocation> locations) {
+        Manifest.Builder manifest = Manifest.newBuilder().setMessage(commit.getMessage());
+        for (TableChange change : commit.getChangesList()) {
+            manifest.addTables(changeTable(change, locations));
+        }
+        CommitReceipt.Builder receipt = Databases.publishVersion(
+                        decision,
+                        request,
+                        database.toBuilder().setVersion(version).setNextBlockId(nextBlockId),
+                        manifest)
+                .setFirstBlockId(database.getNextBlockId())
+                .setAddedBlockCount((int) (nextBlockId - database.getNextBlockId()));
+        return Response.newBuilder().setReceipt(receipt).build();
+    }
+
+    private TableDelta changeTable(TableChange change, Iterator<BlockLocation> locations) {
+        byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
+        TableHead stored = Tables.HEADS.get(view, tableKey);
+        boolean exists =
+                stored != null && !stored.getDropped() && stored.getChangedVersion() > database.getFirstVersion();
+        if (!exists && (change.getDrop() || change.getRemovedBlockIdsCount() > 0)) {
+            throw new FailureException(
+                    FailureCode.TABLE_NOT_FOUND, "Database '" + name + "' has no table '" + change.getTable() + "'");
+        }
+        TableHead.Builder head = exists ? requireNonNull(stored).toBuilder() : TableHead.newBuilder();
+        if (change.hasExpectedMetadata()
+                && !hashMetadata(change.getExpectedMetadata()).equals(head.getMetadataHash())) {
+            throw newConflict(
+                    FailureCode.METADATA_CONFLICT,
+                    "table '" + change.getTable() + "' does not have the expected metadata");
+        }
+        TableDelta delta = TableDelta.newBuilder()
+                .setTable(change.getTable())
+                .setFirstBlockId(nextBlockId)
+                .setAddedBlockCount(change.getAddedBlocksCount())
+                .addAllRemovedBlockIds(change.getRemovedBlockIdsList())
+                .setCreated(!exists)
+                .setTruncated(change.getTruncate())
+                .setDropped(change.getDrop())
+                .setMetadataChanged(change.hasMetadata()
+                        && !hashMetadata(change.getMetadata()).equals(head.getMetadataHash()))
+                .build();
+        if (change.getRemovedBlockIdsCount() > 0) {
+            removeBlocks(change, tableKey, head.getFirstBlockId());
+        }
+        if (delta.getCreated() || delta.getTruncated() || delta.getDropped() || delta.getMetadataChanged()) {
+            redefineTable(change, delta, tableKey, head);
+        }
+        for (NewBlock block : change.getAddedBlocksList()) {
+            addBlock(tableKey, block, locations.next());
+        }
+        Tables.HEADS.put(
+                decision.getBatch(), tableKey, head.setChangedVersion(version).build());
+        return delta;
+    }
+
+    private void redefineTable(TableChange change, TableDelta delta, byte[] tableKey, TableHead.Builder head) {
+        if (delta.getCreated() || delta.getTruncated() || delta.getDropped()) {
+            head.setFirstBlockId(nextBlockId);
+        }
+        ByteString metadata = change.getMetadata();
+        if (!change.hasMetadata() && !delta.getCreated() && !delta.getDropped()) {
+            metadata = requireNonNull(Tables.DEFINITIONS.get(
+                            view, Tables.encodeDefinitionKey(tableKey, head.getDefinitionVersion())))
+                    .getMetadata();
+        }
+        head.setDefinitionVersion(version)
+                .setMetadataHash(hashMetadata(metadata))
+                .setDropped(delta.getDropped());
+        TableDefinition definition = TableDefinition.newBuilder()
+                .setVersion(version)
+                .setFirstBlockId(head.getFirstBlockId())
+                .setMetadata(metadata)
+                .setDropped(delta.getDropped())
+                .build();
+        Tables.DEFINITIONS.put(decision.getBatch(), Tables.encodeDefinitionKey(tableKey, version), definition);
+    }
+
+    private void removeBlocks(TableChange change, byte[] tableKey, long firstBlockId) {
+        view.prefetch(change.getRemovedBlockIdsList().stream()
+                .<Runnable>map(blockId -> () -> view.get(Family.BLOCKS, Keys.append(tableKey, blockId)))
+                .toList());
+        for (long blockId : change.getRemovedBlockIdsList()) {
+            byte[] key = Keys.append(tableKey, blockId);
+            ByteString block = view.get(Family.BLOCKS, key);
+            if (block == null || blockId < firstBlockId) {
+                throw Blocks.newNotFoundException(change.getTable(), blockId, database.getVersion());
+            }
+            decision.getBatch().delete(Family.BLOCKS, key);
+            decision.getBatch().put(Family.REMOVED_BLOCKS, key, Blocks.encodeRemovedBlock(block, version));
+        }
+    }
+
+    private void addBlock(byte[] tableKey, NewBlock block, BlockLocation location) {
+        long blockId = nextBlockId++;
+        BlockDescriptor.Builder descriptor = BlockDescriptor.newBuilder()
+                .setId(blockId)
+                .setAddedVersion(version)
+                .setContentHash(block.getContentHash())
+                .setUncompressedSize(block.getUncompressedSize())
+                .setStoredSize(location.getSize())
+                .setMetadata(block.getMetadata());
+        Blocks.LIVE_BLOCKS.put(
+                decision.getBatch(),
+                Keys.append(tableKey, blockId),
+                LocatedBlock.newBuilder()
+                        .setBlock(descriptor)
+                        .setLocation(location)
+                        .build());
+    }
+
+    private FailureException newConflict(FailureCode code, String detail) {
+        String message = "Database '" + name + "' is at version " + database.getVersion() + "; " + detail;
+        return new FailureException(Failures.newFailure(code, message).setCurrentVersion(database.getVersion()));
+    }
+
+    private static ByteString hashMetadata(ByteString metadata) {
+        return metadata.isEmpty() ? metadata : BlockCodec.hashContent(metadata.toByteArray());
+    }
+}

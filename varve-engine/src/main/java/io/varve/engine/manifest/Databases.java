@@ -1,0 +1,115 @@
+package io.varve.engine.manifest;
+
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.Query;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.DatabasePage;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.ListDatabases;
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+
+/** Creates, drops, finds and lists databases. */
+public final class Databases {
+    private static final StateFamily<DatabaseEntry> DATABASES =
+            new StateFamily<>(Family.DATABASES, DatabaseEntry.parser());
+
+    private Databases() {}
+
+    public static Response createDatabase(Decision decision, Request request) {
+        DatabaseEntry previous = DATABASES.get(decision.getView(), Keys.encode(request.getDatabase()));
+        if (previous != null && !previous.getDropped()) {
+            throw new FailureException(
+                    FailureCode.DATABASE_EXISTS, "Database '" + request.getDatabase() + "' already exists");
+        }
+        long version = previous == null ? 0 : previous.getVersion() + 1;
+        DatabaseEntry.Builder database = DatabaseEntry.newBuilder()
+                .setVersion(version)
+                .setFirstVersion(version)
+                .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
+        return Response.newBuilder()
+                .setReceipt(publishVersion(decision, request, database, Manifest.newBuilder()))
+                .build();
+    }
+
+    public static Response dropDatabase(Decision decision, Request request) {
+        DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
+        putDatabase(decision, request.getDatabase(), database.toBuilder().setDropped(true));
+        return Response.newBuilder()
+                .setReceipt(newReceipt(request, database.getVersion(), decision.getWallTimeMillis()))
+                .build();
+    }
+
+    public static Response listDatabases(Query query, Request request) {
+        query.requireWholeLog();
+        ListDatabases list = request.getListDatabases();
+        Cursor cursor = query.getView()
+                .scan(Family.DATABASES, Keys.getPrefixEnd(Keys.encode(list.getAfterDatabase())), Keys.getNamesEnd());
+        PageBudget budget = new PageBudget(list.getLimit());
+        DatabasePage.Builder page = DatabasePage.newBuilder();
+        while (!budget.isExceeded() && cursor.next()) {
+            DatabaseEntry database = DATABASES.parseValue(cursor.getValue());
+            if (!database.getDropped() && budget.tryAdd(database)) {
+                page.addDatabasesBuilder()
+                        .setName(Keys.decodeName(cursor.getKey(), 0))
+                        .setVersion(database.getVersion())
+                        .setCommitTimeMs(database.getCommitTimeMs());
+            }
+        }
+        return Response.newBuilder()
+                .setDatabasePage(page.setHasMore(budget.isExceeded()))
+                .build();
+    }
+
+    /** Returns the entry of an existing database, or fails with {@code DATABASE_NOT_FOUND}. */
+    public static DatabaseEntry getDatabase(IndexView view, String name) {
+        DatabaseEntry database = DATABASES.get(view, Keys.encode(name));
+        if (database == null || database.getDropped()) {
+            throw new FailureException(FailureCode.DATABASE_NOT_FOUND, "Database '" + name + "' does not exist");
+        }
+        return database;
+    }
+
+    /** Returns whether the database that had {@code version} was dropped. */
+    public static boolean isDroppedSince(IndexView view, String name, long version) {
+        DatabaseEntry database = DATABASES.get(view, Keys.encode(name));
+        return database == null || database.getDropped() || version < database.getFirstVersion();
+    }
+
+    /** Makes the version of {@code database} its head, with {@code manifest}. */
+    static CommitReceipt.Builder publishVersion(
+            Decision decision, Request request, DatabaseEntry.Builder database, Manifest.Builder manifest) {
+        // Commit times never decrease, so that a search by time is well defined under clock skew.
+        long timeMillis = Math.max(database.getCommitTimeMs(), decision.getWallTimeMillis());
+        putDatabase(decision, request.getDatabase(), database.setCommitTimeMs(timeMillis));
+        manifest.setVersion(database.getVersion())
+                .setCommitTimeMs(timeMillis)
+                .setRequestId(request.getRequestId())
+                .setIdempotencyKey(request.getIdempotencyKey())
+                .setLogPosition(decision.getLogPosition());
+        Versions.putManifest(decision.getBatch(), request.getDatabase(), manifest.build());
+        return newReceipt(request, database.getVersion(), timeMillis);
+    }
+
+    private static CommitReceipt.Builder newReceipt(Request request, long version, long timeMillis) {
+        return CommitReceipt.newBuilder()
+                .setVersion(version)
+                .setCommitTimeMs(timeMillis)
+                .setRequestId(request.getRequestId());
+    }
+
+    private static void putDatabase(Decision decision, String name, DatabaseEntry.Builder database) {
+        DATABASES.put(
+                decision.getBatch(),
+                Keys.encode(name),
+                database.setLogPosition(decision.getLogPosition()).build());
+    }
+}

@@ -1,0 +1,126 @@
+package io.varve.engine.reclaim;
+
+import io.varve.engine.log.EpochId;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.state.StateMachine;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Lists directories of a shard and deletes the objects that the leader's durable state proves to be garbage (R14). */
+public final class Sweeper {
+    /** What the leader has published. */
+    public interface Checkpoints {
+        /** Returns the last root that this leader is known to have written. */
+        Root getRoot();
+
+        /** Returns the index files that this root, an unsettled swap or a future swap can name. */
+        Set<String> getNeededFiles();
+    }
+
+    private final StoreClient store;
+    private final String shardPrefix;
+    private final StateMachine stateMachine;
+    private final Checkpoints checkpoints;
+    private final Duration interval;
+
+    /** Replaced index files stay for one more round, so that readers of the previous checkpoint rarely lose them. */
+    private Set<String> replacedFiles = new HashSet<>();
+
+    private long sweptRevision = -1;
+    private long idleRoundCount;
+
+    public Sweeper(ShardLog log, StateMachine stateMachine, Checkpoints checkpoints, Duration interval) {
+        this.store = log.store();
+        this.shardPrefix = ShardLayout.getShardPrefix(log.shard());
+        this.stateMachine = stateMachine;
+        this.checkpoints = checkpoints;
+        this.interval = interval;
+    }
+
+    /** Runs the queued sweeps that are due. A sweep that fails stays due. */
+    public CompletableFuture<Void> sweepDueDirectories() {
+        return stateMachine
+                .decide(SweepSchedule::findDueSweeps)
+                .thenCompose(sweeps -> sweeps.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : Futures.collectResults(
+                                        sweeps.stream().map(this::runSweep).toList())
+                                .thenCompose(ignored -> sweepDueDirectories()));
+    }
+
+    /** Sweeps the index and the checkpoint's log directory: after each checkpoint, and at doubling ages without one. */
+    public CompletableFuture<Void> sweepBehindCheckpoint() {
+        Root root = checkpoints.getRoot();
+        idleRoundCount = root.revision() == sweptRevision && replacedFiles.isEmpty() ? idleRoundCount + 1 : 0;
+        if (Long.bitCount(idleRoundCount) > 1) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(sweepIndex(), sweepDirectory(ShardLayout.getSlotDirectory(root.checkpoint())))
+                .thenRun(() -> sweptRevision = root.revision());
+    }
+
+    private CompletableFuture<Boolean> runSweep(SweepSchedule.Sweep sweep) {
+        return sweepDirectory(sweep.entry().getDirectory())
+                .thenCompose(ignored ->
+                        stateMachine.decide(decision -> SweepSchedule.completeSweep(decision, sweep, interval)));
+    }
+
+    private CompletableFuture<Void> sweepDirectory(String directory) {
+        // The judgement is a decision without records, so it is released only when the state that it read is durable.
+        return listNames(
+                directory,
+                names -> stateMachine
+                        .decide(decision -> names.stream()
+                                .filter(name -> LogRetention.isGarbage(
+                                        decision.getView(),
+                                        checkpoints.getRoot().checkpoint(),
+                                        name))
+                                .toList())
+                        .thenCompose(this::deleteNames));
+    }
+
+    private CompletableFuture<Void> sweepIndex() {
+        Set<String> previouslyReplaced = replacedFiles;
+        replacedFiles = new HashSet<>();
+        return listNames(ShardLayout.INDEX_DIRECTORY, names -> {
+            Set<String> neededFiles = checkpoints.getNeededFiles();
+            List<String> garbage = new ArrayList<>();
+            for (String name : names) {
+                if (isOwnOrEarlierFile(name) && !neededFiles.contains(name)) {
+                    (previouslyReplaced.contains(name) ? garbage : replacedFiles).add(name);
+                }
+            }
+            return deleteNames(garbage);
+        });
+    }
+
+    private boolean isOwnOrEarlierFile(String name) {
+        EpochId ownEpoch = checkpoints.getRoot().epoch();
+        return ShardLayout.parseIndexEpoch(name)
+                .filter(epoch -> epoch.equals(ownEpoch) || epoch.number() < ownEpoch.number())
+                .isPresent();
+    }
+
+    private CompletableFuture<Void> listNames(
+            String directory, Function<List<String>, CompletableFuture<Void>> consumer) {
+        return store.listPages(
+                shardPrefix + directory,
+                page -> consumer.apply(page.entries().stream()
+                        .map(entry -> entry.key().substring(shardPrefix.length()))
+                        .toList()));
+    }
+
+    private CompletableFuture<Void> deleteNames(List<String> names) {
+        return store.deleteObjects(
+                names.stream().map(name -> shardPrefix + name).toList());
+    }
+}

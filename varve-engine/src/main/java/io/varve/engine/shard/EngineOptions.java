@@ -1,0 +1,47 @@
+package io.varve.engine.shard;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.engine.index.IndexOptions;
+import java.time.Duration;
+
+/**
+ * The engine's settings. None of them affects safety.
+ *
+ * @param ledgerRetention how long after its issue time a request id can be re-sent for its original outcome
+ * @param checkpointInterval the time between checkpoints of a busy shard
+ * @param sweepInterval the time between rounds of reclamation
+ * @param inlineCommitBytes the most block bytes that one commit may carry in a log segment
+ */
+public record EngineOptions(
+        Duration ledgerRetention,
+        Duration checkpointInterval,
+        Duration sweepInterval,
+        int inlineCommitBytes,
+        IndexOptions index) {
+    public static final EngineOptions DEFAULT = new EngineOptions(
+            Duration.ofDays(7), Duration.ofSeconds(5), Duration.ofSeconds(15), 1 << 20, IndexOptions.DEFAULT);
+
+    public EngineOptions {
+        checkArgument(ledgerRetention.toMillis() > 0, "Ledger retention %s is below 1 ms", ledgerRetention);
+        checkArgument(checkpointInterval.toMillis() > 0, "Checkpoint interval %s is below 1 ms", checkpointInterval);
+        checkArgument(sweepInterval.toMillis() > 0, "Sweep interval %s is below 1 ms", sweepInterval);
+        checkArgument(inlineCommitBytes >= 0, "Inline commit size %s is negative", inlineCommitBytes);
+    }
+
+    public EngineOptions withLedgerRetention(Duration value) {
+        return new EngineOptions(value, checkpointInterval, sweepInterval, inlineCommitBytes, index);
+    }
+
+    public EngineOptions withCheckpointInterval(Duration value) {
+        return new EngineOptions(ledgerRetention, value, sweepInterval, inlineCommitBytes, index);
+    }
+
+    public EngineOptions withSweepInterval(Duration value) {
+        return new EngineOptions(ledgerRetention, checkpointInterval, value, inlineCommitBytes, index);
+    }
+
+    public EngineOptions withInlineCommitBytes(int value) {
+        return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, value, index);
+    }
+}

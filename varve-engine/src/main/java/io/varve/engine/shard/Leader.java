@@ -1,0 +1,104 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.index.IndexView;
+import io.varve.engine.log.Root;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Query;
+import io.varve.engine.state.ShardCounter;
+import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LogStatus;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves requests during one epoch: admit, decide, append, and reply when durable. Confined to the event loop. */
+final class Leader {
+    /** Above this, checkpoints are not keeping up, and more commits would exhaust the heap. */
+    private static final long MAX_MEMORY_TABLE_BYTES = 128 << 20;
+
+    private static final long MAX_PENDING_INLINE_BYTES = 48 << 20;
+    private static final int OVERLOAD_RETRY_DELAY_MILLIS = 100;
+
+    private final Epoch epoch;
+    private final Maintenance maintenance;
+    private final Admission admission = new Admission();
+    private final int inlineCommitBytes;
+
+    Leader(Epoch epoch, Root root, EngineOptions options) {
+        this.epoch = epoch;
+        this.maintenance = new Maintenance(epoch, root, options);
+        this.inlineCommitBytes = options.inlineCommitBytes();
+    }
+
+    /** Answers {@code request} by completing {@code reply}. */
+    void executeRequest(Request request, CompletableFuture<Response> reply) {
+        boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
+        long blockBytes = Requests.countBlockBytes(request);
+        if (blockBytes > inlineCommitBytes
+                || (blockBytes > 0 && epoch.getWriter().getPendingBlockBytes() > MAX_PENDING_INLINE_BYTES)) {
+            reply.complete(Failures.newResponse(
+                    FailureCode.UPLOAD_REQUIRED, blockBytes + " block bytes exceed the inline budget"));
+        } else if ((isMutation && epoch.getIndex().getMemoryTableBytes() > MAX_MEMORY_TABLE_BYTES)
+                || !admission.tryAcquire(request)) {
+            Failure.Builder failure = Failures.newFailure(
+                    FailureCode.OVERLOADED, "Shard " + epoch.getLog().shard() + " is overloaded");
+            reply.complete(Failures.newResponse(failure.setRetryDelayMs(OVERLOAD_RETRY_DELAY_MILLIS)));
+        } else {
+            epoch.readState(view -> evaluateRequest(view, request, isMutation)).whenComplete((response, error) -> {
+                admission.release(request);
+                reply.complete(error == null ? response : Operations.describeError(error));
+            });
+        }
+    }
+
+    Epoch getEpoch() {
+        return epoch;
+    }
+
+    void close() {
+        maintenance.close();
+    }
+
+    private CompletableFuture<Response> evaluateRequest(IndexView view, Request request, boolean isMutation) {
+        try {
+            if (request.hasGetLogPosition()) {
+                return CompletableFuture.completedFuture(describeLog(view));
+            }
+            return isMutation ? decideMutation(view, request) : answerQuery(view, request);
+        } catch (FailureException e) {
+            return releaseResponse(Operations.describeError(e), Long.MAX_VALUE, true);
+        }
+    }
+
+    private CompletableFuture<Response> decideMutation(IndexView view, Request request) {
+        Decision decision = epoch.newDecision(view);
+        Response response = Operations.decideMutation(decision, request);
+        epoch.applyDecision(decision);
+        // A durable record proves leadership. An answer without one, such as a replay, needs the root read.
+        return releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());
+    }
+
+    private CompletableFuture<Response> answerQuery(IndexView view, Request request) {
+        Query query = new Query(view);
+        Response response = Operations.answerQuery(query, request);
+        return releaseResponse(response, query.getRequiredPosition(), query.requiresLatest());
+    }
+
+    private Response describeLog(IndexView view) {
+        LogStatus.Builder status = LogStatus.newBuilder()
+                .setLogPosition(epoch.getWriter().getDurableSequence())
+                .setUploadGeneration(ShardCounter.UPLOAD_GENERATION.get(view));
+        return Response.newBuilder().setLogStatus(status).build();
+    }
+
+    private CompletableFuture<Response> releaseResponse(
+            Response response, long requiredPosition, boolean requiresLatest) {
+        CompletableFuture<Void> durable = epoch.awaitDurable(requiredPosition);
+        return (requiresLatest ? CompletableFuture.allOf(durable, epoch.confirmLeadership()) : durable)
+                .thenApply(ignored -> response);
+    }
+}

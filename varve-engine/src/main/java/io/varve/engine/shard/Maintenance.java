@@ -1,0 +1,73 @@
+package io.varve.engine.shard;
+
+import static com.google.common.collect.Comparators.min;
+
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexWriter;
+import io.varve.engine.ledger.RequestLedger;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.reclaim.Sweeper;
+import io.varve.protocol.runtime.Futures;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a leader's periodic work until its epoch ends: checkpoints, ledger trimming and sweeps. */
+final class Maintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
+    private static final Duration MIN_CHECKPOINT_SPACING = Duration.ofSeconds(1);
+    private static final Duration MAX_TRIM_INTERVAL = Duration.ofMinutes(10);
+    private static final int TRIMS_PER_RETENTION = 4;
+
+    private final Epoch epoch;
+    private final IndexWriter indexWriter;
+
+    Maintenance(Epoch epoch, Root root, EngineOptions options) {
+        this.epoch = epoch;
+        this.indexWriter =
+                new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
+        Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, root, options.checkpointInterval());
+        Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
+        Duration retention = options.ledgerRetention();
+
+        repeatTask(
+                "checkpoint", min(options.checkpointInterval(), MIN_CHECKPOINT_SPACING), checkpointer::checkpointIfDue);
+        repeatTask(
+                "ledger trim",
+                min(retention.dividedBy(TRIMS_PER_RETENTION), MAX_TRIM_INTERVAL),
+                () -> trimLedger(retention));
+        repeatTask("queued sweep", options.sweepInterval(), sweeper::sweepDueDirectories);
+        repeatTask("checkpoint sweep", options.sweepInterval(), sweeper::sweepBehindCheckpoint);
+    }
+
+    void close() {
+        indexWriter.close();
+    }
+
+    private CompletableFuture<Void> trimLedger(Duration retention) {
+        return epoch.decide(decision -> RequestLedger.trimEntries(decision, retention))
+                .thenAccept(firstDeadKey -> indexWriter.discardFrom(Family.LEDGER, firstDeadKey));
+    }
+
+    private void repeatTask(String name, Duration interval, Supplier<CompletableFuture<Void>> task) {
+        long jitterNanos = epoch.getEnvironment().getRandom().nextLong(interval.toNanos() / 4 + 1);
+        epoch.getLog().store().getEventLoop().schedule(interval.toNanos() + jitterNanos, () -> {
+            if (epoch.hasEnded()) {
+                return;
+            }
+            task.get().whenComplete((ignored, error) -> {
+                if (error != null && !epoch.hasEnded()) {
+                    LOGGER.warn(
+                            "Shard {} will retry a failed {}: {}",
+                            epoch.getLog().shard(),
+                            name,
+                            Futures.unwrapCause(error).toString());
+                }
+                repeatTask(name, interval, task);
+            });
+        });
+    }
+}

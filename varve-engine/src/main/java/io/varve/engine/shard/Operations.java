@@ -1,0 +1,74 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.ledger.Deduplicator;
+import io.varve.engine.ledger.Outcomes;
+import io.varve.engine.log.LeadershipLostException;
+import io.varve.engine.manifest.Blocks;
+import io.varve.engine.manifest.Committer;
+import io.varve.engine.manifest.Databases;
+import io.varve.engine.manifest.Tables;
+import io.varve.engine.manifest.Versions;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Query;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.storage.StorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps each request to the function that answers it, and each exception to a failure response. */
+final class Operations {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Operations.class);
+
+    private Operations() {}
+
+    static Response decideMutation(Decision decision, Request request) {
+        return request.hasResolve()
+                ? Outcomes.resolveOutcome(decision, request)
+                : Deduplicator.executeOnce(decision, request, Operations::executeMutation);
+    }
+
+    private static Response executeMutation(Decision decision, Request request) {
+        return switch (request.getOperationCase()) {
+            case COMMIT -> Committer.decideCommit(decision, request);
+            case CREATE_DATABASE -> Databases.createDatabase(decision, request);
+            case DROP_DATABASE -> Databases.dropDatabase(decision, request);
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a mutation");
+        };
+    }
+
+    static Response answerQuery(Query query, Request request) {
+        return switch (request.getOperationCase()) {
+            case GET_SNAPSHOT -> Versions.getSnapshot(query, request);
+            case LIST_HISTORY -> Versions.listHistory(query, request);
+            case LIST_TABLES -> Tables.listTables(query, request);
+            case LIST_BLOCKS -> Blocks.listBlocks(query, request);
+            case READ_BLOCK -> Blocks.locateBlock(query, request);
+            case LIST_DATABASES -> Databases.listDatabases(query, request);
+            case GET_OUTCOME -> Outcomes.getOutcome(query, request);
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a read");
+        };
+    }
+
+    /** Store errors can arise only while a decision loads pages, before it has records. Anything else is uncertain. */
+    static Response describeError(Throwable error) {
+        Throwable cause = Futures.unwrapCause(error);
+        String message = String.valueOf(cause.getMessage());
+        if (cause instanceof FailureException exception) {
+            return Failures.newResponse(exception.getFailure().toBuilder());
+        } else if (cause instanceof LeadershipLostException) {
+            return Failures.newResponse(FailureCode.LEADERSHIP_LOST, message);
+        } else if (cause instanceof CorruptObjectException) {
+            return Failures.newResponse(FailureCode.CORRUPT_DATA, message);
+        } else if (cause instanceof StorageException) {
+            return Failures.newResponse(FailureCode.STORE_UNAVAILABLE, message);
+        }
+        LOGGER.error("Request failed unexpectedly", cause);
+        return Failures.newResponse(FailureCode.INTERNAL, cause.toString());
+    }
+}

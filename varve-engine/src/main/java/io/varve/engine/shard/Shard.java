@@ -1,0 +1,264 @@
+package io.varve.engine.shard;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.ReplicationUpdate;
+import io.varve.engine.index.Index;
+import io.varve.engine.log.EpochId;
+import io.varve.engine.log.LogEntry;
+import io.varve.engine.log.LogPosition;
+import io.varve.engine.log.LogReplica;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.log.Takeover;
+import io.varve.engine.state.Query;
+import io.varve.engine.state.ShardCounter;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard as one process sees it: always a reader of the store, and at times its standby or its leader. Thread-safe;
+ * all work runs on one event loop, where the returned futures complete.
+ */
+public final class Shard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
+    private static final ShardStatus NOT_LEADING = new ShardStatus(false, 0, 0, 0);
+    private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long MAX_WAITING_BYTES = 64 << 20;
+
+    private final ShardContext context;
+    private final ShardListener listener;
+    private final EventLoop eventLoop;
+    private final ShardLog log;
+    private final LogReplica replica;
+
+    /** The requests that arrived during a takeover. */
+    private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
+
+    private long waitingBytes;
+    private volatile @Nullable Leader leader;
+    private @Nullable CompletableFuture<Leadership> takeover;
+    private @Nullable CompletableFuture<Void> drain;
+
+    public Shard(ShardContext context, int shard, ShardListener listener) {
+        this.context = context;
+        this.listener = listener;
+        this.eventLoop = context.store().getEnvironment().newEventLoop();
+        this.log = new ShardLog(context.store().newChild(eventLoop), shard);
+        this.replica = new LogReplica(log, context.indexCache());
+    }
+
+    /** Answers a validated request whose blocks are compressed, or reports {@code NOT_LEADER}. */
+    public CompletableFuture<Response> executeAsLeader(Request request) {
+        CompletableFuture<Response> reply = new CompletableFuture<>();
+        eventLoop.execute(() -> dispatchRequest(request, reply));
+        return reply;
+    }
+
+    /** Answers a validated read from the store alone. The answer includes every commit acknowledged before the call. */
+    public CompletableFuture<Response> readFromStore(Request request) {
+        return callOnLoop(() -> replica.catchUp().thenCompose(ignored -> queryReplica(request)))
+                .exceptionally(Operations::describeError);
+    }
+
+    /** Reads which leader the root names. */
+    public CompletableFuture<Leadership> readLeadership() {
+        return log.readRoot().thenApply(Shard::describeLeadership);
+    }
+
+    /** Replaces the leader, unless its epoch number is above {@code suspectedEpoch}. Returns the leader afterwards. */
+    public CompletableFuture<Leadership> takeOver(long suspectedEpoch) {
+        return callOnLoop(() -> {
+            if (drain != null) {
+                return drain.thenCompose(ignored -> takeOver(suspectedEpoch));
+            }
+            if (leader != null) {
+                return CompletableFuture.completedFuture(describeLeadership(replica.getRoot()));
+            }
+            return takeover == null ? startTakeover(suspectedEpoch) : takeover;
+        });
+    }
+
+    /** Stops admitting requests, gives the writes in flight a bounded time to finish, and stops leading. */
+    public CompletableFuture<Void> stepDown() {
+        return callOnLoop(() -> {
+            if (takeover != null) {
+                return takeover.handle((leadership, error) -> stepDown()).thenCompose(Function.identity());
+            }
+            Leader current = leader;
+            if (current == null) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return drain == null ? startDrain(current.getEpoch()) : drain;
+        });
+    }
+
+    /** Stops leading if {@code epoch}, which some root has named, is above this process's own. */
+    public void observeEpoch(long epoch) {
+        eventLoop.execute(() -> {
+            Leader current = leader;
+            if (current != null && epoch > current.getEpoch().getStatus().epoch()) {
+                current.getEpoch().end("epoch " + epoch + " exists");
+            }
+        });
+    }
+
+    /** Applies an update from the leader's {@link ShardListener}. Updates may be lost, repeated or reordered. */
+    public void applyUpdate(ByteString bytes) {
+        eventLoop.execute(() -> {
+            ReplicationUpdate update =
+                    ObjectFormat.parseMessage("update of shard " + log.shard(), bytes, ReplicationUpdate.parser());
+            replica.applyUpdate(update);
+            if (update.hasRoot()) {
+                replica.getIndex().warmCache();
+            }
+        });
+    }
+
+    /** Catches up from the store and loads the index pages that a leader needs first. */
+    public CompletableFuture<Void> warmUp() {
+        return callOnLoop(() ->
+                replica.catchUp().thenCompose(ignored -> replica.getIndex().warmCache()));
+    }
+
+    public ShardStatus getStatus() {
+        Leader current = leader;
+        return current == null ? NOT_LEADING : current.getEpoch().getStatus();
+    }
+
+    private void dispatchRequest(Request request, CompletableFuture<Response> reply) {
+        Leader current = leader;
+        if (current != null && drain == null) {
+            current.executeRequest(request, reply);
+        } else if (takeover != null && waitingBytes < MAX_WAITING_BYTES) {
+            waitingBytes += Admission.getCost(request);
+            waitingRequests.add(() -> dispatchRequest(request, reply));
+        } else {
+            reply.complete(Failures.newResponse(
+                    FailureCode.NOT_LEADER, "Node " + context.nodeId() + " does not lead shard " + log.shard()));
+        }
+    }
+
+    private CompletableFuture<Response> queryReplica(Request request) {
+        long revision = replica.getRoot().revision();
+        return replica.getIndex()
+                .read(view -> Operations.answerQuery(new Query(view), request))
+                .exceptionallyCompose(error -> {
+                    if (!(Futures.unwrapCause(error) instanceof MissingObjectException)) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    // A later checkpoint may have replaced the index file.
+                    return replica.catchUp()
+                            .thenCompose(ignored -> replica.getRoot().revision() > revision
+                                    ? queryReplica(request)
+                                    : CompletableFuture.failedFuture(error));
+                });
+    }
+
+    private CompletableFuture<Leadership> startTakeover(long suspectedEpoch) {
+        CompletableFuture<Leadership> result = new CompletableFuture<>();
+        takeover = result;
+        ShardLog takeoverLog = log.newChild();
+        Cancellable timeout = eventLoop.schedule(TAKEOVER_TIMEOUT_NANOS, takeoverLog.store()::close);
+        CompletableFuture<Leadership> attempt = new Takeover(
+                        takeoverLog, replica, suspectedEpoch, context.nodeId(), context.nodeAddress())
+                .run()
+                .thenCompose(isLeader -> isLeader ? startLeader() : CompletableFuture.completedFuture(null))
+                .thenApply(ignored -> describeLeadership(replica.getRoot()))
+                .whenComplete((leadership, error) -> {
+                    timeout.cancel();
+                    takeoverLog.store().close();
+                    takeover = null;
+                    waitingBytes = 0;
+                    while (!waitingRequests.isEmpty()) {
+                        waitingRequests.remove().run();
+                    }
+                });
+        Futures.propagateResult(attempt, result);
+        return result;
+    }
+
+    private CompletableFuture<Void> startLeader() {
+        Root root = replica.getRoot();
+        LogPosition start = replica.getEnd();
+        List<LogEntry.Seal> seals = replica.getSeals();
+        Index index = replica.takeIndex();
+        index.warmCache();
+        return index.read(ShardCounter.CLOCK::get).thenAccept(timeMillis -> {
+            Epoch epoch = new Epoch(
+                    log.newChild(),
+                    start,
+                    index,
+                    new ShardClock(context.store().getEnvironment(), timeMillis),
+                    new EpochListener());
+            epoch.recordSeals(seals);
+            leader = new Leader(epoch, root, context.options());
+            LOGGER.info("Shard {} entered epoch {} at log position {}", log.shard(), root.epoch(), start.sequence());
+            listener.onUpdate(log.encodeUpdate(root));
+        });
+    }
+
+    private CompletableFuture<Void> startDrain(Epoch epoch) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        drain = result;
+        eventLoop.schedule(DRAIN_TIMEOUT_NANOS, () -> epoch.end("the handover timed out"));
+        epoch.getWriter().cutSegment();
+        epoch.awaitDurable(Long.MAX_VALUE).thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);
+        return result;
+    }
+
+    private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(call, eventLoop).thenCompose(Function.identity());
+    }
+
+    private static Leadership describeLeadership(Root root) {
+        return new Leadership(root.epoch().number(), root.leaderId(), root.leaderAddress());
+    }
+
+    /** Keeps the local replica and the standby current, so that either can lead next without replaying the store. */
+    private final class EpochListener implements Epoch.Listener {
+        @Override
+        public void onSegmentDurable(LogEntry.Segment segment) {
+            replica.appendSegment(segment);
+            listener.onUpdate(ShardLog.encodeUpdate(segment));
+        }
+
+        @Override
+        public void onRootSwapped(Root root) {
+            replica.adoptRoot(root);
+            listener.onUpdate(log.encodeUpdate(root));
+        }
+
+        @Override
+        public void onEpochEnded(EpochId id) {
+            Leader ended = leader;
+            CompletableFuture<Void> finishedDrain = drain;
+            leader = null;
+            drain = null;
+            if (ended != null) {
+                ended.close();
+            }
+            listener.onLeadershipLost(id.number());
+            if (finishedDrain != null) {
+                finishedDrain.complete(null);
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.varve.engine.state;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.LogWriter;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.protocol.v1.BlockLocation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The input and output of one step of the state machine. A decision reads one state, does not see its own records, and
+ * runs again from the start if it needs an uncached page, so it must have no other effect.
+ */
+public final class Decision {
+    private final IndexView view;
+    private final LogWriter writer;
+    private final long wallTimeMillis;
+    private final long shardTimeMillis;
+    private final List<ByteString> inlineBlocks = new ArrayList<>();
+    private WriteBatch batch = new WriteBatch();
+    private long inlineBytes;
+
+    public Decision(IndexView view, LogWriter writer, long wallTimeMillis, long shardTimeMillis) {
+        this.view = view;
+        this.writer = writer;
+        this.wallTimeMillis = wallTimeMillis;
+        this.shardTimeMillis = shardTimeMillis;
+    }
+
+    /** Returns the state after all earlier decisions, durable or not. */
+    public IndexView getView() {
+        return view;
+    }
+
+    /** Returns the records of this decision. They become durable together. */
+    public WriteBatch getBatch() {
+        return batch;
+    }
+
+    /** Returns the log position at which this decision is durable. */
+    public long getLogPosition() {
+        return writer.getOpenPosition().sequence() + 1;
+    }
+
+    public long getWallTimeMillis() {
+        return wallTimeMillis;
+    }
+
+    /** Returns the time of the shard's monotonic clock, which continues from one leader to the next. */
+    public long getShardTimeMillis() {
+        return shardTimeMillis;
+    }
+
+    /** Adds a block to this decision's segment. */
+    public BlockLocation addInlineBlock(ByteString block) {
+        BlockLocation location = BlockLocation.newBuilder()
+                .setObject(writer.getOpenName())
+                .setOffset(writer.getOpenBlockOffset() + inlineBytes)
+                .setSize(block.size())
+                .setChecksum(ObjectFormat.computeChecksum(block))
+                .build();
+        inlineBlocks.add(block);
+        inlineBytes += block.size();
+        return location;
+    }
+
+    public List<ByteString> getInlineBlocks() {
+        return inlineBlocks;
+    }
+
+    /** Drops the records and blocks added so far. */
+    public void discardEffects() {
+        batch = new WriteBatch();
+        inlineBlocks.clear();
+        inlineBytes = 0;
+    }
+}

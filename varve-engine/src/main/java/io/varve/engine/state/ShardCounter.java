@@ -1,0 +1,36 @@
+package io.varve.engine.state;
+
+import io.varve.engine.format.Counter;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+
+/** The shard-wide counters. Each starts at zero and never decreases. The codes are part of the storage format. */
+public enum ShardCounter {
+    /** The shard clock, in milliseconds, when the last segment was cut. */
+    CLOCK(1),
+    /** The lowest issue time, in milliseconds, for which a ledger miss proves that the request never ran (R8). */
+    LEDGER_HORIZON(2),
+    /** The generation under which nodes upload. */
+    UPLOAD_GENERATION(3),
+    /** The lowest generation that the leader still registers. */
+    UPLOAD_HORIZON(4);
+
+    private static final StateFamily<Counter> COUNTERS = new StateFamily<>(Family.SHARD, Counter.parser());
+
+    private final byte code;
+
+    ShardCounter(int code) {
+        this.code = (byte) code;
+    }
+
+    public long get(IndexView view) {
+        Counter counter = COUNTERS.get(view, new byte[] {code});
+        return counter == null ? 0 : counter.getValue();
+    }
+
+    public void set(WriteBatch batch, long value) {
+        COUNTERS.put(
+                batch, new byte[] {code}, Counter.newBuilder().setValue(value).build());
+    }
+}

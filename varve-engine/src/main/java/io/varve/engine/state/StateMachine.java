@@ -1,0 +1,10 @@
+package io.varve.engine.state;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Runs decisions on a leader. Confined to the shard's event loop. */
+public interface StateMachine {
+    /** Runs {@code decider} and applies its records. The future completes when they and all earlier ones are durable. */
+    <T> CompletableFuture<T> decide(Function<Decision, T> decider);
+}

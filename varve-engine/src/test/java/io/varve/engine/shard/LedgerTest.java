@@ -1,0 +1,135 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
+import io.varve.protocol.v1.GetOutcome;
+import io.varve.protocol.v1.OutcomeReport;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    private final ShardFixture fixture =
+            new ShardFixture(1, EngineOptions.DEFAULT.withLedgerRetention(Duration.ofMinutes(5)));
+    private final ShardFixture.TestNode leader = fixture.startLeaderWithDatabase();
+
+    @Test
+    void resendAfterCheckpointAndFailoverReturnsOriginalResult() {
+        Request.Builder commit = fixture.newCommit("a");
+        Response original = leader.execute(commit);
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.listKeys("index/")).isNotEmpty();
+
+        assertThat(fixture.startLeader().execute(commit))
+                .isEqualTo(original.toBuilder().setReplayed(true).build());
+        assertThat(leader.readLatestVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void concurrentDuplicatesExecuteOnce() {
+        Request commit = fixture.newCommit("a").build();
+        List<Response> responses = fixture.environment.await(Futures.collectResults(
+                List.of(leader.shard.executeAsLeader(commit), leader.shard.executeAsLeader(commit))));
+
+        assertThat(responses).extracting(Response::getReplayed).containsExactly(false, true);
+        assertThat(leader.readLatestVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void refusalStandsAfterItsPreconditionBecomesTrue() {
+        Request.Builder commit = newConditionalCommit(1);
+        assertFailure(leader.execute(commit), FailureCode.VERSION_CONFLICT);
+        leader.execute(fixture.newCommit("b"));
+
+        assertFailure(leader.execute(commit), FailureCode.VERSION_CONFLICT);
+    }
+
+    @Test
+    void requestIdWithOtherArgumentsIsReported() {
+        Request.Builder commit = fixture.newCommit("a");
+        leader.execute(commit);
+
+        assertFailure(
+                leader.execute(fixture.newCommit("b").setRequestId(commit.getRequestId())),
+                FailureCode.REQUEST_ID_REUSED);
+    }
+
+    @Test
+    void requestBelowHorizonIsUncertainAndOneAboveItExecutes() {
+        Request.Builder trimmed = fixture.newCommit("a");
+        leader.execute(trimmed);
+        Request.Builder neverSent = fixture.newCommit("b");
+        fixture.environment.runFor(Duration.ofMinutes(8));
+
+        assertFailure(leader.execute(trimmed), FailureCode.LEDGER_EXPIRED);
+        assertFailure(
+                leader.execute(trimmed.clone().setResolve(Resolve.getDefaultInstance())), FailureCode.LEDGER_EXPIRED);
+        assertFailure(
+                leader.execute(trimmed.clone().setGetOutcome(GetOutcome.getDefaultInstance())),
+                FailureCode.LEDGER_EXPIRED);
+        assertThat(leader.execute(neverSent).getReceipt().getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void keyOutlivesLedgerAndDatabase() {
+        CommitReceipt receipt =
+                leader.execute(fixture.newCommit("a").setIdempotencyKey("job")).getReceipt();
+        fixture.environment.runFor(Duration.ofMinutes(8));
+
+        assertThat(leader.execute(fixture.newCommit("a").setIdempotencyKey("job"))
+                        .getReceipt())
+                .isEqualTo(receipt);
+        assertFailure(leader.execute(fixture.newCommit("b").setIdempotencyKey("job")), FailureCode.ALREADY_COMMITTED);
+        leader.execute(fixture.newRequest().setDropDatabase(DropDatabase.getDefaultInstance()));
+        assertFailure(leader.execute(fixture.newCommit("a").setIdempotencyKey("job")), FailureCode.ALREADY_COMMITTED);
+    }
+
+    @Test
+    void refusalFencesEarlierCallsButNotNewOnes() {
+        Request.Builder refused = newConditionalCommit(7).setIdempotencyKey("job");
+        long fencePosition = leader.execute(refused).getFailure().getLogPosition();
+
+        assertFailure(
+                leader.execute(fixture.newCommit("a").setIdempotencyKey("job").setLogPosition(fencePosition - 1)),
+                FailureCode.SUPERSEDED);
+        long position = leader.execute(fixture.newRequest().setGetLogPosition(GetLogPosition.getDefaultInstance()))
+                .getLogStatus()
+                .getLogPosition();
+        Response rerun =
+                leader.execute(fixture.newCommit("a").setIdempotencyKey("job").setLogPosition(position));
+        assertThat(rerun.getReceipt().getVersion()).isEqualTo(1);
+        assertThat(leader.execute(refused).getReceipt()).isEqualTo(rerun.getReceipt());
+        Response resolvedById = leader.execute(refused.clearIdempotencyKey().setResolve(Resolve.getDefaultInstance()));
+        assertThat(resolvedById.getOutcome().getResponse().getReceipt()).isEqualTo(rerun.getReceipt());
+    }
+
+    @Test
+    void resolveCancelsRequestThatArrivesLater() {
+        Request.Builder commit = fixture.newCommit("a");
+        Response resolved = leader.execute(commit.clone().setResolve(Resolve.getDefaultInstance()));
+
+        assertThat(resolved.getOutcome().getState()).isEqualTo(OutcomeReport.State.CANCELLED);
+        assertFailure(fixture.startLeader().execute(commit), FailureCode.REQUEST_CANCELLED);
+    }
+
+    private Request.Builder newConditionalCommit(long expectedVersion) {
+        Request.Builder commit = fixture.newCommit("a");
+        commit.getCommitBuilder().setExpectedVersion(expectedVersion);
+        return commit;
+    }
+
+    static void assertFailure(Response response, FailureCode expectedCode) {
+        assertThat(Failures.hasCode(response, expectedCode))
+                .as("%s has code %s", response, expectedCode)
+                .isTrue();
+    }
+}
