@@ -21,7 +21,7 @@ final class DiskObjectTable extends ObjectTable {
 
     private static final int MAX_QUEUED_REQUESTS = 65_536;
     private static final int MAX_BATCH_SIZE = 1_024;
-    private static final int MIN_COMPACTION_STEP_BYTES = 256 << 10;
+    private static final long COMPACTION_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private record Task(S3Request request, FaultPlan plan, CompletableFuture<Response> result) {}
 
@@ -107,12 +107,7 @@ final class DiskObjectTable extends ObjectTable {
                     executeBatch(batch);
                 }
                 if (needsCompaction) {
-                    // Scanning faster than clients write keeps the garbage bounded under load.
-                    long writtenBytes = batch.stream()
-                            .mapToLong(
-                                    task -> task.request().getMinimumWorkload().byteCount())
-                            .sum();
-                    compactOldestFile(MIN_COMPACTION_STEP_BYTES + 3 * writtenBytes);
+                    compactOldestFile();
                 }
             } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
                 LoggerFactory.getLogger(DiskObjectTable.class)
@@ -139,10 +134,11 @@ final class DiskObjectTable extends ObjectTable {
     }
 
     /** Only the oldest file is compacted: no earlier put exists, so its delete records can be dropped. */
-    private void compactOldestFile(long stepBytes) throws IOException {
+    private void compactOldestFile() throws IOException {
         LogFile file = log.getOldestFile();
-        long endOffset = Math.min(file.getSize(), compactionOffset + stepBytes);
-        while (compactionOffset < endOffset) {
+        // Requests wait for a step, so it is limited by time: the cost of a byte depends on the record size.
+        long startNanos = System.nanoTime();
+        while (compactionOffset < file.getSize() && System.nanoTime() - startNanos < COMPACTION_STEP_NANOS) {
             LogFile.LogRecord record = file.readRecord(compactionOffset, false);
             if (record == null) {
                 throw ObjectLog.createCorruptionException(file, compactionOffset);
