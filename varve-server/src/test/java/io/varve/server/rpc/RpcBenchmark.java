@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * CLIENT_COUNT, REQUESTS_PER_SECOND and BLOCK_BYTES. Results are in journal/rpc-batching.md.
  */
 public final class RpcBenchmark {
-    private static final long PHASE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long PHASE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_PENDING_REQUESTS = 2048;
 
     private RpcBenchmark() {}
