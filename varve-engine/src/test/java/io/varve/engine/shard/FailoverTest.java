@@ -40,13 +40,14 @@ class FailoverTest {
 
     @Test
     void segmentBeyondGapIsNeitherAcknowledgedNorKept() {
-        leader.connection.holdRequests("put .*/log/.*/0/1");
+        // Slot 0 records the takeover and slot 1 creates the database.
+        leader.connection.holdRequests("put .*/log/.*/0/2");
         leader.shard.executeAsLeader(fixture.newCommit("held").build());
         environment.runFor(Duration.ofMillis(100));
         CompletableFuture<Response> beyondGap =
                 leader.shard.executeAsLeader(fixture.newCommit("beyond").build());
         environment.runFor(Duration.ofMillis(200));
-        assertThat(fixture.listKeys("log/")).anyMatch(key -> key.matches(".*/1-.*/0/2"));
+        assertThat(fixture.listKeys("log/")).anyMatch(key -> key.matches(".*/1-.*/0/3"));
         assertThat(beyondGap).isNotDone();
 
         fixture.startLeader().execute(fixture.newCommit("a"));
@@ -54,7 +55,7 @@ class FailoverTest {
 
         assertFailure(environment.await(beyondGap), FailureCode.LEADERSHIP_LOST);
         environment.runFor(Duration.ofMinutes(3));
-        assertThat(fixture.listKeys("log/")).noneMatch(key -> key.matches(".*/1-.*/0/2"));
+        assertThat(fixture.listKeys("log/")).noneMatch(key -> key.matches(".*/1-.*/0/3"));
         assertThat(leader.readTable(leader.readLatestVersion())).containsExactly("a");
     }
 
