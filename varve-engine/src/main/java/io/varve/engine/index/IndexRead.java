@@ -127,9 +127,9 @@ final class IndexRead<T> implements IndexView {
     private Cursor openCursor(Family family, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
         checkRunning();
         List<EntryCursor> memoryCursors = new ArrayList<>();
-        memoryCursors.add(index.activeTable.getFamily(family).getOrder().openCursor(fromInclusive, toExclusive));
+        index.activeTable.getFamily(family).getOrder().addCursors(fromInclusive, toExclusive, memoryCursors);
         if (index.frozenTable != null) {
-            memoryCursors.add(index.frozenTable.getFamily(family).getOrder().openCursor(fromInclusive, toExclusive));
+            index.frozenTable.getFamily(family).getOrder().addCursors(fromInclusive, toExclusive, memoryCursors);
         }
         List<RunCursor> runCursors = new ArrayList<>();
         for (SortedRun run : index.runs.getRuns(family)) {

@@ -72,7 +72,7 @@ public final class IndexWriter implements AutoCloseable {
     }
 
     /**
-     * Removes the entries at or above {@code key} from the files, at once and at every later flush. Those in a memory
+     * Removes the entries at or above {@code key} from the files, at once and at every flush of this writer. Those in a memory
      * table stay visible until it is flushed. The fact that makes them obsolete must already be durable.
      */
     public void discardFrom(Family family, byte[] key) {

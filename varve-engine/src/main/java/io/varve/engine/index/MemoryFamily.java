@@ -9,11 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryFamily {
     /** The approximate size of the array elements for one key. */
-    static final int BYTES_PER_KEY = 56;
+    static final int BYTES_PER_KEY = 40;
 
     private static final int INITIAL_CAPACITY = 8;
-    private static final int KEY_STRIDE = 3;
-    private static final int ADDRESS_FIELD = 2;
 
     private final Arena arena;
     private final IndexEntry match = new IndexEntry();
@@ -22,8 +20,11 @@ final class MemoryFamily {
     /** Open addressing. A slot is zero, or 32 bits of the key's hash followed by its number plus one. */
     private long[] slots = new long[2 * INITIAL_CAPACITY];
 
-    /** For each key: its first 16 bytes, which decide most comparisons, and the address of its latest record. */
-    private long[] keys = new long[KEY_STRIDE * INITIAL_CAPACITY];
+    /** The address of each key's latest record. */
+    private long[] addresses = new long[INITIAL_CAPACITY];
+
+    /** The hash of each key's group: its bytes before the first zero, usually a database name. */
+    private int[] groupHashes = new int[INITIAL_CAPACITY];
 
     private int keyCount;
 
@@ -40,12 +41,11 @@ final class MemoryFamily {
         int slotIndex = findSlot(record.keyBytes, record.keyOffset, record.keyLength, (int) hash);
         boolean isNew = slots[slotIndex] == 0;
         if (isNew) {
-            keys[KEY_STRIDE * keyCount] = readKeyWord(record, 0);
-            keys[KEY_STRIDE * keyCount + 1] = readKeyWord(record, Long.BYTES);
+            groupHashes[keyCount] = hashGroup(record.keyBytes, record.keyOffset, record.keyLength);
             keyCount++;
             slots[slotIndex] = (hash << Integer.SIZE) | keyCount;
         }
-        keys[KEY_STRIDE * ((int) slots[slotIndex] - 1) + ADDRESS_FIELD] = address;
+        addresses[(int) slots[slotIndex] - 1] = address;
         return isNew;
     }
 
@@ -64,17 +64,25 @@ final class MemoryFamily {
     }
 
     void decodeEntry(int keyNumber, IndexEntry target) {
-        long address = keys[KEY_STRIDE * keyNumber + ADDRESS_FIELD];
+        long address = addresses[keyNumber];
         target.decodeRecord(arena.getChunk(address), (int) address);
     }
 
-    /** Compares the first 16 bytes of two keys, padded with zeros. */
-    int comparePrefixes(int leftNumber, int rightNumber) {
-        int left = KEY_STRIDE * leftNumber;
-        int right = KEY_STRIDE * rightNumber;
-        return keys[left] != keys[right]
-                ? Long.compareUnsigned(keys[left], keys[right])
-                : Long.compareUnsigned(keys[left + 1], keys[right + 1]);
+    /** Returns the first key number from {@code startNumber} whose group has {@code groupHash}, or the key count. */
+    int findKeyInGroup(int groupHash, int startNumber) {
+        int number = startNumber;
+        while (number < keyCount && groupHashes[number] != groupHash) {
+            number++;
+        }
+        return number;
+    }
+
+    static int hashGroup(byte[] bytes, int offset, int length) {
+        int groupLength = 0;
+        while (groupLength < length && bytes[offset + groupLength] != 0) {
+            groupLength++;
+        }
+        return (int) ByteArrays.hashKey(bytes, offset, groupLength);
     }
 
     /** Returns the index of the key's slot, with {@link #match} pointing at its entry, or that of a free slot. */
@@ -95,7 +103,8 @@ final class MemoryFamily {
     private void doubleCapacity() {
         long[] previousSlots = slots;
         slots = new long[2 * previousSlots.length];
-        keys = Arrays.copyOf(keys, 2 * keys.length);
+        addresses = Arrays.copyOf(addresses, 2 * keyCount);
+        groupHashes = Arrays.copyOf(groupHashes, 2 * keyCount);
         int mask = slots.length - 1;
         for (long slot : previousSlots) {
             if (slot != 0) {
@@ -106,16 +115,5 @@ final class MemoryFamily {
                 slots[index] = slot;
             }
         }
-    }
-
-    private static long readKeyWord(IndexEntry entry, int start) {
-        if (start + Long.BYTES <= entry.keyLength) {
-            return ByteArrays.getLong(entry.keyBytes, entry.keyOffset + start);
-        }
-        long word = 0;
-        for (int index = start; index < start + Long.BYTES; index++) {
-            word = (word << Byte.SIZE) | (index < entry.keyLength ? entry.keyBytes[entry.keyOffset + index] & 0xff : 0);
-        }
-        return word;
     }
 }
