@@ -23,4 +23,13 @@
       <artifactId>varve-store-simulator</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../conf</directory>
+        <targetPath>io/varve/cluster</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

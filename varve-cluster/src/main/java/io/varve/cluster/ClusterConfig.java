@@ -1,0 +1,99 @@
+package io.varve.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.simulator.LatencyProfile;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link LocalCluster}. The default is 3 nodes on ephemeral ports and an in-memory simulator. */
+public final class ClusterConfig {
+    private static final int MAX_NODE_COUNT = 64;
+
+    final Path directory;
+    int nodeCount = 3;
+
+    @Nullable
+    Integer shardCount;
+
+    @Nullable
+    Integer basePort;
+
+    @Nullable
+    URI externalStore;
+
+    LatencyProfile profile = LatencyProfile.S3;
+    boolean isStoreDurable;
+    boolean isDetached;
+    List<String> nodeArguments = List.of();
+    List<String> nodeJvmOptions = List.of();
+    List<String> simulatorArguments = List.of();
+
+    /** {@code directory} receives logs, pid files and a durable store. The cluster never deletes it. */
+    public ClusterConfig(Path directory) {
+        this.directory = directory.toAbsolutePath();
+    }
+
+    public ClusterConfig nodeCount(int value) {
+        checkArgument(
+                value >= 1 && value <= MAX_NODE_COUNT, "Node count is %s; expected 1 to %s", value, MAX_NODE_COUNT);
+        nodeCount = value;
+        return this;
+    }
+
+    /** The default is the store's count, or the nodes' default for a new store. */
+    public ClusterConfig shardCount(int value) {
+        checkArgument(value >= 1, "Shard count is %s; expected at least 1", value);
+        shardCount = value;
+        return this;
+    }
+
+    /** Node i listens on {@code value + i}, and the simulator on {@code value - 1}. */
+    public ClusterConfig basePort(int value) {
+        int maxPort = 65_536 - MAX_NODE_COUNT;
+        checkArgument(value >= 2 && value <= maxPort, "Base port is %s; expected 2 to %s", value, maxPort);
+        basePort = value;
+        return this;
+    }
+
+    /** Starts no simulator. The nodes open {@code uri} with the credentials of this process's environment. */
+    public ClusterConfig externalStore(@Nullable URI uri) {
+        externalStore = uri;
+        return this;
+    }
+
+    public ClusterConfig profile(LatencyProfile value) {
+        profile = value;
+        return this;
+    }
+
+    /** Whether the simulator keeps its objects on disk, where they survive a kill. */
+    public ClusterConfig durableStore(boolean value) {
+        isStoreDurable = value;
+        return this;
+    }
+
+    /** Whether the simulator and the nodes outlive this process. {@link PidFile} finds them later. */
+    public ClusterConfig detached(boolean value) {
+        isDetached = value;
+        return this;
+    }
+
+    public ClusterConfig nodeArguments(List<String> values) {
+        nodeArguments = List.copyOf(values);
+        return this;
+    }
+
+    /** These follow, and so override, the options in {@code conf/node.jvm.options}. */
+    public ClusterConfig nodeJvmOptions(List<String> values) {
+        nodeJvmOptions = List.copyOf(values);
+        return this;
+    }
+
+    public ClusterConfig simulatorArguments(List<String> values) {
+        simulatorArguments = List.copyOf(values);
+        return this;
+    }
+}

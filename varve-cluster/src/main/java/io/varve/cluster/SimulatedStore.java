@@ -1,0 +1,22 @@
+package io.varve.cluster;
+
+import java.net.URI;
+
+/** The URI and credentials of a local cluster's simulator, which accepts any signature. */
+public final class SimulatedStore {
+    public static final String SECRET_ACCESS_KEY = "unchecked";
+
+    private static final String URI_PREFIX =
+            "s3://varve-simulator?region=us-east-1&endpoint=http://" + Ports.HOST + ":";
+
+    private SimulatedStore() {}
+
+    static URI createUri(int port) {
+        return URI.create(URI_PREFIX + port);
+    }
+
+    /** Whether {@code uri} has the form that {@link LocalCluster#getStoreUri} returns for a simulator. */
+    public static boolean isSimulatorUri(String uri) {
+        return uri.startsWith(URI_PREFIX) && uri.substring(URI_PREFIX.length()).matches("\\d+");
+    }
+}
