@@ -8,6 +8,7 @@ import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
@@ -27,6 +28,7 @@ public final class CommitBuilder {
     private final Request.Builder request = Request.newBuilder();
     private final Commit.Builder commit = Commit.newBuilder();
     private final Map<String, TableChange.Builder> changes = new LinkedHashMap<>();
+    private long compressedBytes;
     private boolean isStarted;
 
     CommitBuilder(Database database) {
@@ -35,13 +37,22 @@ public final class CommitBuilder {
 
     /** Appends a block to {@code table}. The calling thread compresses it. */
     public CommitBuilder addBlock(String table, byte[] content) {
-        getChange(table).addAddedBlocks(BlockCodec.compressBlock(content));
-        return this;
+        return addCompressedBlock(table, BlockCodec.compressBlock(content));
     }
 
     /** Appends a block with opaque {@code metadata} that listings return, such as a row count. */
     public CommitBuilder addBlock(String table, byte[] content, byte[] metadata) {
-        getChange(table).addAddedBlocks(BlockCodec.compressBlock(content).setMetadata(ByteString.copyFrom(metadata)));
+        return addCompressedBlock(table, BlockCodec.compressBlock(content).setMetadata(ByteString.copyFrom(metadata)));
+    }
+
+    /** Returns the compressed size of the added blocks, which counts toward the request size limit. */
+    public long getCompressedBytes() {
+        return compressedBytes;
+    }
+
+    /** Creates {@code table} if it does not exist, even if the commit adds nothing to it. */
+    public CommitBuilder createTableIfAbsent(String table) {
+        getChange(table);
         return this;
     }
 
@@ -136,6 +147,12 @@ public final class CommitBuilder {
         isStarted = true;
         changes.values().forEach(commit::addChanges);
         return database.startMutation(request.setCommit(commit), CommitResult::fromResponse);
+    }
+
+    private CommitBuilder addCompressedBlock(String table, NewBlock.Builder block) {
+        getChange(table).addAddedBlocks(block);
+        compressedBytes += block.getData().size();
+        return this;
     }
 
     private TableChange.Builder getChange(String table) {
