@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.varve</groupId>
       <artifactId>varve-engine</artifactId>
     </dependency>

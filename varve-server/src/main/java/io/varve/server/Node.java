@@ -1,0 +1,157 @@
+package io.varve.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.engine.cluster.ClusterIdentity;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.shard.ShardContext;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.RequestValidator;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.server.membership.ControlLoop;
+import io.varve.server.placement.Coordinator;
+import io.varve.server.routing.ErrorResponses;
+import io.varve.server.routing.RequestRouter;
+import io.varve.storage.ConditionNotEnforcedException;
+import io.varve.storage.StoreProbe;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A cluster member. It starts no thread and opens no socket, so it also runs in a deterministic simulation. */
+public final class Node implements RequestHandler {
+    private static final int MAX_PROBE_COUNT = 10;
+    private static final long PROBE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long IDLE_POLL_MILLIS = 10;
+    private static final long IDLE_TIMEOUT_MILLIS = 1000;
+
+    private final String id;
+    private final StoreClient store;
+    private final ControlLoop loop;
+    private final Coordinator coordinator;
+    private final RequestRouter router;
+    private final int shardCount;
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    private Node(NodeRuntime runtime, NodeOptions options, ClusterIdentity identity) {
+        shardCount = identity.shardCount();
+        int requestedCount = options.shardCount().orElse(shardCount);
+        checkArgument(
+                requestedCount == shardCount,
+                "Shard count %s was requested, but the store was initialized with %s shards",
+                requestedCount,
+                shardCount);
+        Environment environment = runtime.environment();
+        id = HexFormat.of().toHexDigits(environment.getRandom().nextLong());
+        store = new StoreClient(runtime.store(), identity.format(), environment);
+        loop = new ControlLoop(environment, runtime.controlLoop(), runtime.controlTransport());
+        ShardContext context = new ShardContext(
+                store,
+                new IndexCache(options.indexCacheBytes(), environment),
+                options.engineOptions(),
+                id,
+                runtime.address());
+        NodeDescriptor self = NodeDescriptor.newBuilder()
+                .setId(id)
+                .setAddress(runtime.address())
+                .setPid(runtime.pid())
+                .build();
+        coordinator =
+                new Coordinator(loop, runtime.dataTransport(), context, self, shardCount, options.failureTimeout());
+        router = new RequestRouter(
+                coordinator.getRoutes(),
+                context,
+                runtime.dataTransport(),
+                options.blockCacheBytes(),
+                options.pendingRequestBytes());
+    }
+
+    /**
+     * Verifies the store, initializes it if it is empty, and returns a node with a fresh id. The caller makes the node
+     * reachable at its address and then calls {@link #joinCluster}.
+     */
+    public static CompletableFuture<Node> open(NodeRuntime runtime, NodeOptions options) {
+        return probeStore(runtime, 1)
+                .thenCompose(ignored -> ClusterIdentity.readOrCreate(
+                        runtime.store(),
+                        runtime.environment(),
+                        options.shardCount().orElse(NodeOptions.DEFAULT_SHARD_COUNT)))
+                .thenApply(identity -> new Node(runtime, options, identity));
+    }
+
+    private static CompletableFuture<Void> probeStore(NodeRuntime runtime, int probeCount) {
+        return StoreProbe.verifyConditions(
+                        runtime.store(), "probe/", runtime.environment().getRandom())
+                .exceptionallyCompose(error -> {
+                    if (probeCount == MAX_PROBE_COUNT
+                            || Futures.unwrapCause(error) instanceof ConditionNotEnforcedException) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    CompletableFuture<Void> delay = new CompletableFuture<>();
+                    runtime.controlLoop().schedule(probeCount * PROBE_RETRY_NANOS, () -> delay.complete(null));
+                    return delay.thenCompose(ignored -> probeStore(runtime, probeCount + 1));
+                });
+    }
+
+    /** Announces this node. The future completes when it knows the other members and starts to claim shards. */
+    public CompletableFuture<Void> joinCluster() {
+        return coordinator.joinCluster();
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    /** Returns this node's view of the cluster, from memory. */
+    public ClusterDescriptor getStatus() {
+        return coordinator.getStatus();
+    }
+
+    @Override
+    public CompletableFuture<Response> handle(Request request) {
+        int shard;
+        try {
+            RequestValidator.validateRequest(request);
+            if (stopped.isDone()) {
+                return CompletableFuture.completedFuture(
+                        Failures.newResponse(FailureCode.UNREACHABLE, "Node " + id + " has stopped"));
+            }
+            if (request.hasPeer()) {
+                return coordinator.handlePeerRequest(request.getPeer());
+            }
+            if (request.hasGetClusterStatus()) {
+                return CompletableFuture.completedFuture(
+                        Response.newBuilder().setCluster(getStatus()).build());
+            }
+            shard = Requests.getShard(request, shardCount);
+        } catch (IllegalArgumentException e) {
+            return ErrorResponses.rejectRequest(e);
+        }
+        return router.routeRequest(shard, request);
+    }
+
+    /** Hands over all shards, lets forwarded requests finish and stops. The future completes within a bounded time. */
+    public CompletableFuture<Void> shutDown() {
+        coordinator.leaveCluster().thenRunAsync(() -> stopWhenIdle(loop.getUptimeMillis() + IDLE_TIMEOUT_MILLIS), loop);
+        return stopped;
+    }
+
+    private void stopWhenIdle(long deadlineMillis) {
+        if (router.isIdle() || loop.getUptimeMillis() >= deadlineMillis) {
+            loop.close();
+            store.close();
+            stopped.complete(null);
+        } else {
+            loop.schedule(IDLE_POLL_MILLIS, () -> stopWhenIdle(deadlineMillis));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.varve.server;
+
+import com.google.common.net.HostAndPort;
+import io.varve.engine.shard.EngineOptions;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStores;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The command {@code varve node}. */
+@Command(
+        name = "node",
+        description = "Run one node. On SIGTERM it hands over its shards and exits.",
+        sortOptions = false)
+public final class NodeCommand implements Callable<Integer> {
+    /** Starts the only line on standard output. The advertised address follows. */
+    public static final String READY_PREFIX = "Node listening on ";
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Option(
+            names = "--store",
+            required = true,
+            paramLabel = "URI",
+            description = "The object store: s3://BUCKET/PREFIX or file:///DIRECTORY.")
+    private String storeUri = "";
+
+    @Option(
+            names = "--listen",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "The address to bind. Port 0 selects a free port.")
+    private String listen = "";
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "The address that clients and other nodes use. Default: the bound address.")
+    private @Nullable String advertise;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "The shard count. Default: the store's count, or 32 for a new store.")
+    private @Nullable Integer shardCount;
+
+    @Option(
+            names = "--ledger-retention",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "How long a re-sent request gets its original result. Default: 7d.")
+    private Duration ledgerRetention = EngineOptions.DEFAULT.ledgerRetention();
+
+    @Option(
+            names = "--checkpoint-interval",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "The time between checkpoints of a busy shard. Default: 5s.")
+    private Duration checkpointInterval = EngineOptions.DEFAULT.checkpointInterval();
+
+    @Option(
+            names = "--sweep-interval",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "The time between rounds of reclamation. Default: 15s.")
+    private Duration sweepInterval = EngineOptions.DEFAULT.sweepInterval();
+
+    @Option(
+            names = "--failure-timeout",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "How long a leader may leave a probe unanswered before a takeover. Default: 400ms.")
+    private Duration failureTimeout = NodeOptions.DEFAULT.failureTimeout();
+
+    public static void main(String[] arguments) {
+        CommandLine commandLine = new CommandLine(new NodeCommand())
+                .setExecutionExceptionHandler((error, command, parseResult) -> {
+                    command.getErr()
+                            .println("Error: " + Objects.requireNonNullElse(error.getMessage(), error.toString()));
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+        System.exit(commandLine.execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+        CountDownLatch stopped = new CountDownLatch(1);
+        try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
+            NodeServer server = NodeServer.start(store, HostAndPort.fromString(listen), advertise, buildOptions());
+            Runnable shutdown = () -> {
+                server.close();
+                stopped.countDown();
+            };
+            Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "varve-shutdown"));
+            commandLine.getOut().println(READY_PREFIX + server.getAddress());
+            commandLine.getOut().flush();
+            stopped.await();
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(commandLine, e.getMessage(), e);
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private NodeOptions buildOptions() {
+        NodeOptions.Builder options = NodeOptions.builder()
+                .failureTimeout(failureTimeout)
+                .engineOptions(EngineOptions.DEFAULT
+                        .withLedgerRetention(ledgerRetention)
+                        .withCheckpointInterval(checkpointInterval)
+                        .withSweepInterval(sweepInterval));
+        return (shardCount == null ? options : options.shardCount(shardCount)).build();
+    }
+}

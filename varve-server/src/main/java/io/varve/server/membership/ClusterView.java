@@ -1,0 +1,250 @@
+package io.varve.server.membership;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.protocol.v1.Member;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.ShardLeader;
+import io.varve.protocol.v1.ViewEntries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's knowledge of the members and the shard leaders. Merging is commutative and idempotent, so views converge
+ * in any message order. Confined to the control loop.
+ */
+public final class ClusterView {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterView.class);
+    private static final int BUCKET_COUNT = 32;
+    private static final int RING_SUCCESSOR_COUNT = 3;
+    private static final long TOMBSTONE_MILLIS = 60_000;
+    private static final Comparator<Member> PRECEDENCE =
+            Comparator.comparingLong(Member::getIncarnation).thenComparingInt(Member::getStateValue);
+
+    private final ControlLoop loop;
+    private final Runnable changeListener;
+    private final NavigableMap<String, Member> members = new TreeMap<>();
+    private final NavigableMap<String, Member> liveMembers = new TreeMap<>();
+    private final NavigableMap<String, NodeDescriptor> unreachableNodes = new TreeMap<>();
+    private final List<ShardLeader> leaders = new ArrayList<>();
+    private final long[] digests = new long[BUCKET_COUNT];
+    private final ViewEntries.Builder changes = ViewEntries.newBuilder();
+    private Member self;
+    private long version;
+    private long memberChangeMillis;
+
+    /** Creates a view that has only {@code node}, whose id is 16 random hexadecimal digits. */
+    public ClusterView(ControlLoop loop, NodeDescriptor node, int shardCount, Runnable changeListener) {
+        this.loop = loop;
+        this.changeListener = changeListener;
+        for (int shard = 0; shard < shardCount; shard++) {
+            leaders.add(ShardLeader.newBuilder().setShard(shard).build());
+        }
+        // Incarnation 0 is for entries that other nodes derive from the node record.
+        self = Member.newBuilder().setNode(node).setIncarnation(1).build();
+        indexMember(self);
+    }
+
+    public NodeDescriptor getSelf() {
+        return self.getNode();
+    }
+
+    Member getOwnMember() {
+        return self;
+    }
+
+    public boolean isSelf(NodeDescriptor node) {
+        return node.getId().equals(getSelf().getId());
+    }
+
+    public void setOwnState(Member.State state) {
+        if (state != self.getState()) {
+            self = self.toBuilder()
+                    .setState(state)
+                    .setIncarnation(self.getIncarnation() + 1)
+                    .build();
+            putMember(self);
+        }
+    }
+
+    public void mergeEntries(ViewEntries entries) {
+        entries.getMembersList().forEach(this::mergeMember);
+        entries.getLeadersList().forEach(this::mergeLeader);
+    }
+
+    void mergeMember(Member member) {
+        Member known = members.get(member.getNode().getId());
+        // Accepting the tombstone of an unknown node would let tombstones circulate forever.
+        if (known == null ? member.getState() == Member.State.REMOVED : PRECEDENCE.compare(member, known) <= 0) {
+            return;
+        }
+        if (isSelf(member.getNode())) {
+            self = self.toBuilder().setIncarnation(member.getIncarnation() + 1).build();
+            putMember(self);
+        } else {
+            putMember(member);
+        }
+    }
+
+    public void mergeLeader(ShardLeader leader) {
+        int shard = leader.getShard();
+        ShardLeader known = leaders.get(shard);
+        if (leader.getEpoch() > known.getEpoch()) {
+            leaders.set(shard, leader);
+            digests[shard % BUCKET_COUNT] ^= hashLeader(known) ^ hashLeader(leader);
+            changes.addLeaders(leader);
+            version++;
+            changeListener.run();
+        }
+    }
+
+    private void putMember(Member member) {
+        NodeDescriptor node = member.getNode();
+        LOGGER.debug("Node {} at {} is {}", node.getId(), node.getAddress(), member.getState());
+        indexMember(member);
+        if (member.getState() == Member.State.REMOVED) {
+            loop.schedule(TOMBSTONE_MILLIS, () -> members.remove(node.getId(), member));
+        }
+        changes.addMembers(member);
+        memberChangeMillis = loop.getUptimeMillis();
+        version++;
+        changeListener.run();
+    }
+
+    private void indexMember(Member member) {
+        String id = member.getNode().getId();
+        digests[getBucket(id)] ^= hashMember(members.put(id, member)) ^ hashMember(member);
+        liveMembers.remove(id);
+        unreachableNodes.remove(id);
+        switch (member.getState()) {
+            case ACTIVE, DRAINING -> liveMembers.put(id, member);
+            case UNREACHABLE -> unreachableNodes.put(id, member.getNode());
+            default -> {}
+        }
+    }
+
+    /** Returns a number that increases with every change. */
+    public long getVersion() {
+        return version;
+    }
+
+    /** Returns the time since a member last changed. */
+    public long getStableMillis() {
+        return loop.getUptimeMillis() - memberChangeMillis;
+    }
+
+    public ShardLeader getLeader(int shard) {
+        return leaders.get(shard);
+    }
+
+    public List<ShardLeader> getLeaders() {
+        return List.copyOf(leaders);
+    }
+
+    @Nullable
+    Member getMember(String id) {
+        return members.get(id);
+    }
+
+    public boolean isLive(String id) {
+        return liveMembers.containsKey(id);
+    }
+
+    /** Returns the active and draining members in id order. */
+    public List<Member> getLiveMembers() {
+        return List.copyOf(liveMembers.values());
+    }
+
+    Collection<NodeDescriptor> getUnreachableNodes() {
+        return unreachableNodes.values();
+    }
+
+    /** Returns the number of live members minus the number of unreachable ones. */
+    int getMajorityMargin() {
+        return liveMembers.size() - unreachableNodes.size();
+    }
+
+    /** Returns whether this node is the first live member after {@code id} on the ring of ids. */
+    boolean isRingSuccessor(String id) {
+        return isSelf(getRingSuccessor(id));
+    }
+
+    /** Returns the O(log N) gossip targets: the next members on the ring, and one at each power-of-two distance. */
+    List<NodeDescriptor> getNeighbors() {
+        Set<NodeDescriptor> neighbors = new LinkedHashSet<>();
+        NodeDescriptor successor = getSelf();
+        for (int index = 0; index < RING_SUCCESSOR_COUNT; index++) {
+            successor = getRingSuccessor(successor.getId());
+            neighbors.add(successor);
+        }
+        long position = HexFormat.fromHexDigitsToLong(getSelf().getId());
+        for (int shift = 0; (1 << shift) < liveMembers.size(); shift++) {
+            neighbors.add(getRingSuccessor(HexFormat.of().toHexDigits(position + (Long.MIN_VALUE >>> shift))));
+        }
+        neighbors.remove(getSelf());
+        return List.copyOf(neighbors);
+    }
+
+    private NodeDescriptor getRingSuccessor(String id) {
+        Map.Entry<String, Member> next = liveMembers.higherEntry(id);
+        Map.Entry<String, Member> entry = next == null ? liveMembers.firstEntry() : next;
+        return entry == null ? getSelf() : entry.getValue().getNode();
+    }
+
+    /** Returns the entries that changed since the previous call. */
+    ViewEntries drainChanges() {
+        ViewEntries entries = changes.build();
+        changes.clear();
+        return entries;
+    }
+
+    List<Long> getDigests() {
+        return Arrays.stream(digests).boxed().toList();
+    }
+
+    /** Returns the entries of each bucket whose digest differs from that in {@code otherDigests}. */
+    ViewEntries getDifferingEntries(List<Long> otherDigests) {
+        if (otherDigests.size() != BUCKET_COUNT || otherDigests.equals(getDigests())) {
+            return ViewEntries.getDefaultInstance();
+        }
+        ViewEntries.Builder entries = ViewEntries.newBuilder();
+        members.forEach((id, member) -> {
+            if (digests[getBucket(id)] != otherDigests.get(getBucket(id))) {
+                entries.addMembers(member);
+            }
+        });
+        for (ShardLeader leader : leaders) {
+            int bucket = leader.getShard() % BUCKET_COUNT;
+            if (digests[bucket] != otherDigests.get(bucket)) {
+                entries.addLeaders(leader);
+            }
+        }
+        return entries.build();
+    }
+
+    private static int getBucket(String id) {
+        return Math.floorMod(id.hashCode(), BUCKET_COUNT);
+    }
+
+    // Tombstones expire at different times on different nodes, so they count as absent.
+    private static long hashMember(@Nullable Member member) {
+        return member == null || member.getState() == Member.State.REMOVED
+                ? 0
+                : Hashing.xxh3_64().hashBytesToLong(member.toByteArray());
+    }
+
+    private static long hashLeader(ShardLeader leader) {
+        return Hashing.xxh3_64().hashLongLongToLong(leader.getShard(), leader.getEpoch());
+    }
+}

@@ -1,0 +1,126 @@
+package io.varve.server.membership;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.IndirectProbe;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.Probe;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One attempt to reach a node: directly, and through witnesses if that fails or is slow. */
+final class ProbeRound {
+    enum Result {
+        /** The node answered this node. */
+        ANSWERED,
+        /** The node answered a witness. */
+        ANSWERED_WITNESS,
+        /** The address refused the connection, or another process answered there. */
+        CLOSED,
+        TIMED_OUT
+    }
+
+    /** Receives the result. A failure is corroborated if a witness failed too, or if no other node could be one. */
+    interface Listener {
+        void onResult(Result result, boolean isCorroborated);
+    }
+
+    private final ControlLoop loop;
+    private final ClusterView view;
+    private final NodeDescriptor target;
+    private final long timeoutMillis;
+    private final Supplier<List<NodeDescriptor>> witnessSupplier;
+    private final Listener listener;
+    private Cancellable timer = () -> {};
+    private boolean hasAskedWitnesses;
+    private boolean isCorroborated;
+    private boolean isClosed;
+    private boolean isFinished;
+
+    ProbeRound(
+            ControlLoop loop,
+            ClusterView view,
+            NodeDescriptor target,
+            long timeoutMillis,
+            Supplier<List<NodeDescriptor>> witnessSupplier,
+            Listener listener) {
+        this.loop = loop;
+        this.view = view;
+        this.target = target;
+        this.timeoutMillis = timeoutMillis;
+        this.witnessSupplier = witnessSupplier;
+        this.listener = listener;
+    }
+
+    /** Starts the round. The target delays its response by {@code holdMillis}, which extends the timeout. */
+    void start(int holdMillis) {
+        timer = loop.schedule(holdMillis + timeoutMillis / 2, this::askWitnesses);
+        sendProbe(holdMillis, true);
+    }
+
+    void cancel() {
+        isFinished = true;
+        timer.cancel();
+    }
+
+    private void sendProbe(int holdMillis, boolean isFirstAttempt) {
+        Probe.Builder probe = Probe.newBuilder().setHoldMs(holdMillis).setSender(view.getOwnMember()).addAllViewDigests(view.getDigests());
+        loop.callPeer(target, PeerRequest.newBuilder().setProbe(probe), holdMillis + timeoutMillis, response -> {
+            view.mergeEntries(response.getPeer().getEntries());
+            if (response.hasPeer()) {
+                isCorroborated = true;
+                finishRound(response.getPeer().getWrongReceiver() ? Result.CLOSED : Result.ANSWERED);
+            } else if (isFirstAttempt && Failures.hasCode(response, FailureCode.CONNECTION_LOST)) {
+                // Only a failure to reconnect distinguishes a dead process from a reset connection.
+                sendProbe(0, false);
+            } else if (!hasAskedWitnesses) {
+                isClosed = Failures.hasCode(response, FailureCode.UNREACHABLE)
+                        || Failures.hasCode(response, FailureCode.CONNECTION_LOST);
+                askWitnesses();
+            }
+        });
+    }
+
+    private void askWitnesses() {
+        if (isFinished) {
+            return;
+        }
+        hasAskedWitnesses = true;
+        timer.cancel();
+        timer = loop.schedule(timeoutMillis / 2, () -> finishRound(isClosed ? Result.CLOSED : Result.TIMED_OUT));
+        List<NodeDescriptor> witnesses = witnessSupplier.get();
+        if (witnesses.isEmpty()) {
+            corroborateFailure();
+        }
+        // The witness must time out early enough for its response to arrive within this round.
+        IndirectProbe probe = IndirectProbe.newBuilder()
+                .setTarget(target)
+                .setTimeoutMs((int) (timeoutMillis / 3))
+                .build();
+        for (NodeDescriptor witness : witnesses) {
+            loop.callPeer(witness, PeerRequest.newBuilder().setIndirectProbe(probe), timeoutMillis / 2, response -> {
+                if (response.getPeer().getAccepted()) {
+                    finishRound(Result.ANSWERED_WITNESS);
+                } else if (response.hasPeer() && !response.getPeer().getWrongReceiver()) {
+                    corroborateFailure();
+                }
+            });
+        }
+    }
+
+    private void corroborateFailure() {
+        isCorroborated = true;
+        if (isClosed) {
+            finishRound(Result.CLOSED);
+        }
+    }
+
+    private void finishRound(Result result) {
+        if (!isFinished) {
+            cancel();
+            listener.onResult(result, isCorroborated);
+        }
+    }
+}

@@ -1,0 +1,360 @@
+package io.varve.server.placement;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.varve.engine.shard.Leadership;
+import io.varve.engine.shard.Shard;
+import io.varve.engine.shard.ShardContext;
+import io.varve.engine.shard.ShardListener;
+import io.varve.protocol.v1.CompleteHandover;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.PrepareHandover;
+import io.varve.protocol.v1.ShardLeader;
+import io.varve.server.membership.ClusterView;
+import io.varve.server.membership.ControlLoop;
+import io.varve.server.membership.Membership;
+import io.varve.server.routing.Destination;
+import io.varve.server.routing.ShardRoute;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when this node takes over or hands over one shard. Confined to the control loop, except where noted. */
+final class ShardController {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardController.class);
+    private static final long RANK_DELAY_MILLIS = 1500;
+    private static final long MIN_TENURE_MILLIS = 300;
+    private static final long TAKEOVER_BACKOFF_MILLIS = 1000;
+    private static final long HANDOVER_BACKOFF_MILLIS = 200;
+    private static final long PREPARE_TIMEOUT_MILLIS = 3000;
+    private static final long TAKEOVER_TIMEOUT_MILLIS = 2000;
+    private static final long LOST_ROOT_INTERVAL_MILLIS = 100;
+    private static final long PARTITION_ROOT_INTERVAL_MILLIS = 500;
+    private static final int NO_RANK = -1;
+
+    private enum State {
+        NOT_LEADING,
+        TAKING_OVER,
+        LEADING,
+        HANDING_OVER
+    }
+
+    private final ControlLoop loop;
+    private final ClusterView view;
+    private final Membership membership;
+    private final StandbyChannel standbyChannel;
+    private final int index;
+    private final Shard shard;
+    private final ShardRoute route;
+    private final Backoff takeoverBackoff;
+    private final Backoff handoverBackoff;
+
+    /** Read on the shard's event loop. */
+    private volatile @Nullable NodeDescriptor updateReceiver;
+    /** Written on the shard's event loop. */
+    private volatile CompletableFuture<Void> pendingUpdates = CompletableFuture.completedFuture(null);
+
+    private State state = State.NOT_LEADING;
+    private Placement.Assignment assignment = new Placement.Assignment(List.of(), false);
+    private CompletableFuture<Void> takeover = CompletableFuture.completedFuture(null);
+    private @Nullable NodeDescriptor preparingTarget;
+    private ShardLeader leader;
+    private int rank = NO_RANK;
+    private long leaderChangeMillis;
+    /** When the last read of root ended, or the maximum value while one is running. */
+    private long lastRootReadMillis;
+    /** The last time at which this node had no reason to take over. */
+    private long lastHealthyMillis;
+    /** The last epoch that this node gave up voluntarily. */
+    private long releasedEpoch;
+
+    ShardController(
+            ControlLoop loop,
+            ClusterView view,
+            Membership membership,
+            StandbyChannel standbyChannel,
+            ShardContext context,
+            int index) {
+        this.loop = loop;
+        this.view = view;
+        this.membership = membership;
+        this.standbyChannel = standbyChannel;
+        this.index = index;
+        takeoverBackoff = new Backoff(loop, TAKEOVER_BACKOFF_MILLIS);
+        handoverBackoff = new Backoff(loop, HANDOVER_BACKOFF_MILLIS);
+        leader = view.getLeader(index);
+        shard = new Shard(context, index, new Listener());
+        route = new ShardRoute(index, shard);
+    }
+
+    /** Thread-safe. */
+    ShardRoute getRoute() {
+        return route;
+    }
+
+    /** Returns the leader that this node must probe as a candidate, if any. */
+    @Nullable
+    NodeDescriptor getMonitoredLeader() {
+        return rank == NO_RANK || leader.getEpoch() == 0 ? null : leader.getNode();
+    }
+
+    boolean isStandby() {
+        return rank == 0;
+    }
+
+    boolean isReleased() {
+        return state == State.NOT_LEADING;
+    }
+
+    long getWriteStallNanos() {
+        return state == State.LEADING ? shard.getStatus().writeStallNanos() : 0;
+    }
+
+    /** Adopts the view's leader and {@code newAssignment}, which was computed from the same view. */
+    void applyAssignment(Placement.Assignment newAssignment) {
+        adoptLeader();
+        assignment = newAssignment;
+        int previousRank = rank;
+        rank = Iterables.indexOf(assignment.candidates(), view::isSelf);
+        if (previousRank == NO_RANK) {
+            lastHealthyMillis = loop.getUptimeMillis();
+        }
+        if (rank == 0 && previousRank != 0) {
+            if (leader.getEpoch() == 0) {
+                readRoot();
+            } else if (view.isLive(leader.getNode().getId())) {
+                warmUp(ignored -> {});
+            }
+        }
+        publishRoute();
+    }
+
+    private void adoptLeader() {
+        ShardLeader previous = leader;
+        leader = view.getLeader(index);
+        if (leader.getEpoch() == previous.getEpoch()) {
+            return;
+        }
+        leaderChangeMillis = loop.getUptimeMillis();
+        lastHealthyMillis = leaderChangeMillis;
+        if (view.isSelf(leader.getNode())) {
+            return;
+        }
+        shard.observeEpoch(leader.getEpoch());
+        if (view.isSelf(previous.getNode()) && previous.getEpoch() != releasedEpoch) {
+            membership.addCompetitor(leader.getNode().getId());
+        }
+        recordLoss();
+    }
+
+    private void recordLoss() {
+        if (state == State.LEADING) {
+            takeoverBackoff.recordFailure();
+            setState(State.NOT_LEADING);
+        }
+    }
+
+    /** Reads root where gossip may fail to name the leader: after a loss, and while a partition is possible. */
+    void checkRoot() {
+        long elapsedMillis = loop.getUptimeMillis() - Math.max(lastRootReadMillis, leaderChangeMillis);
+        if (view.isSelf(leader.getNode())
+                && (state == State.NOT_LEADING
+                        ? elapsedMillis >= LOST_ROOT_INTERVAL_MILLIS
+                        : elapsedMillis >= PARTITION_ROOT_INTERVAL_MILLIS && membership.isPartitionPossible())) {
+            readRoot();
+        }
+    }
+
+    private void readRoot() {
+        lastRootReadMillis = Long.MAX_VALUE;
+        loop.awaitResult("read the leader of shard " + index, shard.readLeadership(), result -> {
+            lastRootReadMillis = loop.getUptimeMillis();
+            result.ifPresent(this::mergeLeadership);
+        });
+    }
+
+    /** Starts a takeover if the shard needs a leader and it is this node's turn. */
+    void checkTakeover() {
+        if (state != State.NOT_LEADING) {
+            return;
+        }
+        long nowMillis = loop.getUptimeMillis();
+        // After a failed handover or an abandoned takeover, root names this node, and no other node suspects it.
+        boolean isDue = view.isSelf(leader.getNode());
+        if (rank != NO_RANK
+                && (leader.getEpoch() == 0
+                        || membership.hasFailed(leader.getNode().getId(), leaderChangeMillis))) {
+            isDue |= nowMillis - lastHealthyMillis >= rank * RANK_DELAY_MILLIS;
+        } else {
+            lastHealthyMillis = nowMillis;
+        }
+        if (isDue && takeoverBackoff.hasElapsed()) {
+            takeOver(leader.getEpoch());
+        }
+    }
+
+    /** Returns a future that completes when the view has the result of the takeover, or the takeover has failed. */
+    CompletableFuture<Void> takeOver(long suspectedEpoch) {
+        if (state != State.NOT_LEADING) {
+            return takeover;
+        }
+        takeover = new CompletableFuture<>();
+        long startMillis = loop.getUptimeMillis();
+        loop.awaitResult("take over shard " + index, shard.takeOver(suspectedEpoch), result -> {
+            result.ifPresent(this::mergeLeadership);
+            adoptLeader();
+            boolean isLeading =
+                    view.isSelf(leader.getNode()) && shard.getStatus().isLeader();
+            if (isLeading) {
+                LOGGER.debug(
+                        "Took over shard {} in epoch {} after {} ms",
+                        index,
+                        leader.getEpoch(),
+                        loop.getUptimeMillis() - startMillis);
+            } else if (leader.getEpoch() == suspectedEpoch || view.isSelf(leader.getNode())) {
+                takeoverBackoff.recordFailure();
+            }
+            setState(isLeading ? State.LEADING : State.NOT_LEADING);
+            takeover.complete(null);
+        });
+        setState(State.TAKING_OVER);
+        return takeover;
+    }
+
+    /** Catches up from the store, and tells {@code handler} whether that succeeded. */
+    void warmUp(Consumer<Boolean> handler) {
+        loop.awaitResult(
+                "warm up shard " + index,
+                shard.warmUp().thenApply(ignored -> true),
+                result -> handler.accept(result.isPresent()));
+    }
+
+    /** Starts a handover if the placement prefers another node. */
+    void checkHandover() {
+        if (loop.getUptimeMillis() - leaderChangeMillis >= MIN_TENURE_MILLIS) {
+            prepareHandover();
+        }
+    }
+
+    void resetHandoverBackoff() {
+        handoverBackoff.reset();
+    }
+
+    /** Advances the shutdown: hands the shard over, or only steps down if no node can take it. */
+    void releaseShard() {
+        if (state == State.LEADING && assignment.candidates().isEmpty()) {
+            setState(State.HANDING_OVER);
+            loop.awaitResult("step down from shard " + index, shard.stepDown(), ignored -> setState(State.NOT_LEADING));
+        } else {
+            prepareHandover();
+        }
+    }
+
+    private @Nullable NodeDescriptor getHandoverTarget() {
+        return state == State.LEADING && assignment.isMoveDue()
+                ? Iterables.getFirst(assignment.candidates(), null)
+                : null;
+    }
+
+    private void prepareHandover() {
+        NodeDescriptor target = getHandoverTarget();
+        if (target == null || Objects.equals(target, preparingTarget) || !handoverBackoff.hasElapsed()) {
+            return;
+        }
+        preparingTarget = target;
+        PrepareHandover.Builder request = PrepareHandover.newBuilder()
+                .setShard(index)
+                .setStoreImpaired(membership.getHeartbeat().isStoreImpaired());
+        loop.callPeer(
+                target, PeerRequest.newBuilder().setPrepareHandover(request), PREPARE_TIMEOUT_MILLIS, response -> {
+                    if (!Objects.equals(target, preparingTarget)) {
+                        return;
+                    }
+                    preparingTarget = null;
+                    if (!response.getPeer().getAccepted()) {
+                        handoverBackoff.recordFailure();
+                    } else if (Objects.equals(target, getHandoverTarget())) {
+                        completeHandover(target);
+                    }
+                });
+    }
+
+    private void completeHandover(NodeDescriptor target) {
+        long epoch = leader.getEpoch();
+        releasedEpoch = epoch;
+        setState(State.HANDING_OVER);
+        // A target that has the last updates needs no replay from the store.
+        loop.awaitResult(
+                "step down from shard " + index,
+                shard.stepDown().thenCompose(ignored -> pendingUpdates),
+                ignored -> requestTakeover(target, epoch));
+    }
+
+    private void requestTakeover(NodeDescriptor target, long epoch) {
+        CompleteHandover.Builder request =
+                CompleteHandover.newBuilder().setShard(index).setEpoch(epoch);
+        loop.callPeer(
+                target, PeerRequest.newBuilder().setCompleteHandover(request), TAKEOVER_TIMEOUT_MILLIS, response -> {
+                    view.mergeEntries(response.getPeer().getEntries());
+                    adoptLeader();
+                    if (leader.getEpoch() == epoch) {
+                        LOGGER.warn("Node {} did not confirm the takeover of shard {}", target.getId(), index);
+                        handoverBackoff.recordFailure();
+                    }
+                    setState(State.NOT_LEADING);
+                });
+    }
+
+    private void mergeLeadership(Leadership leadership) {
+        view.mergeLeader(ShardLeader.newBuilder()
+                .setShard(index)
+                .setEpoch(leadership.epoch())
+                .setNode(
+                        NodeDescriptor.newBuilder().setId(leadership.leaderId()).setAddress(leadership.leaderAddress()))
+                .build());
+    }
+
+    private void setState(State newState) {
+        state = newState;
+        publishRoute();
+    }
+
+    private void publishRoute() {
+        if (state != State.HANDING_OVER) {
+            updateReceiver = rank == 0 ? null : Iterables.getFirst(assignment.candidates(), null);
+        }
+        String address = leader.getNode().getAddress();
+        if (state == State.LEADING || state == State.TAKING_OVER) {
+            route.setDestination(Destination.LOCAL);
+        } else if (leader.getEpoch() == 0 || address.equals(view.getSelf().getAddress())) {
+            route.setDestination(Destination.UNKNOWN);
+        } else {
+            route.setDestination(new Destination(false, address, leader.getEpoch()));
+        }
+    }
+
+    private final class Listener implements ShardListener {
+        @Override
+        public void onUpdate(ByteString update) {
+            NodeDescriptor receiver = updateReceiver;
+            if (receiver != null) {
+                pendingUpdates =
+                        CompletableFuture.allOf(pendingUpdates, standbyChannel.sendUpdate(receiver, index, update));
+            }
+        }
+
+        @Override
+        public void onLeadershipLost(long epoch) {
+            loop.execute(() -> {
+                if (epoch == leader.getEpoch()) {
+                    recordLoss();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.varve.server.routing;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockStore;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Replaces block locations with block bytes, through a cache that all clients of the process share. Thread-safe. */
+public final class BlockReader {
+    private static final int MAX_LOCATE_COUNT = 3;
+    private static final int ENTRY_OVERHEAD_BYTES = 320;
+
+    private record CacheKey(int shard, BlockLocation location) {}
+
+    private final BlockStore blockStore;
+    private final AsyncCache<CacheKey, ByteString> cache;
+    private final ByteBudget budget;
+
+    public BlockReader(BlockStore blockStore, long cacheBytes, long maxPendingBytes) {
+        this.blockStore = blockStore;
+        budget = new ByteBudget("block reads in progress", maxPendingBytes);
+        cache = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(cacheBytes)
+                .weigher((CacheKey key, ByteString data) -> data.size() + ENTRY_OVERHEAD_BYTES)
+                .buildAsync();
+    }
+
+    /** Runs {@code read}. If it answers with a location, returns that block, and runs it again if the object is gone. */
+    public CompletableFuture<Response> resolveRead(int shard, Supplier<CompletableFuture<Response>> read) {
+        return resolveRead(shard, read, 1);
+    }
+
+    private CompletableFuture<Response> resolveRead(
+            int shard, Supplier<CompletableFuture<Response>> read, int locateCount) {
+        return read.get().thenCompose(response -> {
+            if (!response.hasLocatedBlock()) {
+                return CompletableFuture.completedFuture(response);
+            }
+            LocatedBlock block = response.getLocatedBlock();
+            return budget.runOperation(block.getLocation().getSize(), () -> readBlock(shard, block))
+                    .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
+                                    && locateCount < MAX_LOCATE_COUNT
+                            ? resolveRead(shard, read, locateCount + 1)
+                            : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error)));
+        });
+    }
+
+    private CompletableFuture<Response> readBlock(int shard, LocatedBlock block) {
+        return cache.get(
+                        new CacheKey(shard, block.getLocation()),
+                        (key, executor) -> blockStore.readBlock(key.shard(), key.location()))
+                .thenApply(data -> Response.newBuilder()
+                        .setBlockContent(BlockContent.newBuilder()
+                                .setBlock(block.getBlock())
+                                .setData(data))
+                        .build());
+    }
+}

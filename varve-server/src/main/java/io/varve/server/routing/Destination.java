@@ -1,0 +1,17 @@
+package io.varve.server.routing;
+
+/**
+ * Where this node sends the requests for a shard.
+ *
+ * @param isLocal whether this node leads the shard or is taking it over
+ * @param address the address of the remote leader, or empty
+ * @param epoch the epoch of the remote leader
+ */
+public record Destination(boolean isLocal, String address, long epoch) {
+    public static final Destination LOCAL = new Destination(true, "", 0);
+    public static final Destination UNKNOWN = new Destination(false, "", 0);
+
+    boolean isRemote() {
+        return !address.isEmpty();
+    }
+}

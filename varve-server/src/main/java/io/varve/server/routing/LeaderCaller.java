@@ -1,0 +1,91 @@
+package io.varve.server.routing;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.Transport;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Delivers requests to the leader of a shard, whether that is this node or another. Thread-safe. */
+final class LeaderCaller {
+    private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final Environment environment;
+    private final EventLoop eventLoop;
+    private final Transport transport;
+
+    LeaderCaller(Environment environment, Transport transport) {
+        this.environment = environment;
+        this.transport = transport;
+        eventLoop = environment.newEventLoop();
+    }
+
+    /** Returns whether {@code response} proves that the attempt reached no leader. */
+    static boolean isUndelivered(Response response) {
+        return Failures.hasCode(response, FailureCode.NOT_LEADER)
+                || Failures.hasCode(response, FailureCode.UNREACHABLE);
+    }
+
+    /**
+     * Delivers {@code request}, and holds it for a bounded time while no leader is reachable. Only an attempt that was
+     * provably not admitted is repeated, so a {@code NOT_ADMITTED} result holds for all attempts (R11).
+     */
+    CompletableFuture<Response> callLeader(ShardRoute route, Request request) {
+        return callUntil(route, request, environment.nanoTime() + HOLD_TIMEOUT_NANOS);
+    }
+
+    private CompletableFuture<Response> callUntil(ShardRoute route, Request request, long deadlineNanos) {
+        Destination destination = route.getDestination();
+        return sendAttempt(route, destination, request).thenCompose(response -> {
+            if (!isUndelivered(response) || environment.nanoTime() - deadlineNanos >= 0) {
+                return CompletableFuture.completedFuture(response);
+            }
+            CompletableFuture<Void> wakeup = new CompletableFuture<>();
+            Cancellable timer = eventLoop.schedule(RETRY_INTERVAL_NANOS, () -> wakeup.complete(null));
+            Cancellable listener = route.awaitChange(destination, () -> wakeup.complete(null));
+            return wakeup.thenComposeAsync(
+                    ignored -> {
+                        timer.cancel();
+                        listener.cancel();
+                        return callUntil(route, request, deadlineNanos);
+                    },
+                    eventLoop);
+        });
+    }
+
+    /** Makes exactly one attempt. */
+    CompletableFuture<Response> sendAttempt(ShardRoute route, Destination destination, Request request) {
+        if (destination.isLocal()) {
+            return route.getShard().executeAsLeader(request);
+        }
+        if (!destination.isRemote()) {
+            return CompletableFuture.completedFuture(
+                    Failures.newResponse(FailureCode.NOT_LEADER, "Shard " + route.getIndex() + " has no leader"));
+        }
+        Request forwarded = request.hasInternal()
+                ? request
+                : request.toBuilder()
+                        .setInternal(InternalContext.getDefaultInstance())
+                        .build();
+        CompletableFuture<Response> result = new CompletableFuture<>();
+        // A paused leader never answers, so its replacement ends the attempt.
+        Cancellable listener = route.awaitChange(
+                destination,
+                () -> eventLoop.execute(() -> result.complete(Failures.newResponse(
+                        FailureCode.LEADERSHIP_LOST,
+                        "The leader of shard " + route.getIndex() + " was replaced before it answered"))));
+        transport.send(destination.address(), forwarded, FORWARD_TIMEOUT_NANOS).thenAccept(response -> {
+            listener.cancel();
+            result.complete(response);
+        });
+        return result;
+    }
+}

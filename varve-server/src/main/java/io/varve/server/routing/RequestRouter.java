@@ -1,0 +1,197 @@
+package io.varve.server.routing;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.engine.block.BlockStore;
+import io.varve.engine.shard.ShardContext;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestValidator;
+import io.varve.protocol.Requests;
+import io.varve.protocol.Transport;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TableChange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Answers validated shard requests: locally, through the leader or from the store. Thread-safe. */
+public final class RequestRouter {
+    private static final int MAX_UPLOAD_COUNT = 3;
+    private static final long READ_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private final List<ShardRoute> routes;
+    private final Environment environment;
+    private final EventLoop eventLoop;
+    private final LeaderCaller leaderCaller;
+    private final BlockStore blockStore;
+    private final BlockReader blockReader;
+    /** Covers requests that are compressed, uploaded, held or forwarded. A local shard has its own admission. */
+    private final ByteBudget budget;
+
+    private final long inlineCommitBytes;
+
+    public RequestRouter(
+            List<ShardRoute> routes,
+            ShardContext context,
+            Transport transport,
+            long blockCacheBytes,
+            long maxPendingBytes) {
+        this.routes = routes;
+        environment = context.store().getEnvironment();
+        eventLoop = environment.newEventLoop();
+        leaderCaller = new LeaderCaller(environment, transport);
+        blockStore = new BlockStore(context.store());
+        blockReader = new BlockReader(blockStore, blockCacheBytes, maxPendingBytes);
+        budget = new ByteBudget("requests in progress", maxPendingBytes);
+        inlineCommitBytes = context.options().inlineCommitBytes();
+    }
+
+    /** Returns a future that never fails. */
+    public CompletableFuture<Response> routeRequest(int shard, Request request) {
+        ShardRoute route = routes.get(shard);
+        return dispatchRequest(route, request).handle((response, error) -> {
+            if (error != null) {
+                return ErrorResponses.describeUnexpectedError(error);
+            }
+            Destination destination = route.getDestination();
+            return destination.isRemote() && !request.hasInternal()
+                    ? response.toBuilder()
+                            .setLeaderAddress(destination.address())
+                            .build()
+                    : response;
+        });
+    }
+
+    /** Returns whether no request is being uploaded, held, forwarded or read. */
+    public boolean isIdle() {
+        return budget.isIdle();
+    }
+
+    private CompletableFuture<Response> dispatchRequest(ShardRoute route, Request request) {
+        if (hasUncompressedBlock(request)) {
+            return budget.runOperation(request.getSerializedSize(), () -> compressAndSend(route, request));
+        }
+        if (request.hasInternal()) {
+            return route.getShard().executeAsLeader(request);
+        }
+        if (Requests.getKind(request) == Requests.Kind.READ) {
+            return budget.runOperation(
+                    request.getSerializedSize(),
+                    () -> blockReader.resolveRead(route.getIndex(), () -> sendRead(route, request)));
+        }
+        if (route.getDestination().isLocal() && fitsInline(request)) {
+            return executeLocally(route, request);
+        }
+        return budget.runOperation(request.getSerializedSize(), () -> sendToLeader(route, request));
+    }
+
+    private CompletableFuture<Response> executeLocally(ShardRoute route, Request request) {
+        return route.getShard().executeAsLeader(request).thenCompose(response -> {
+            if (LeaderCaller.isUndelivered(response)) {
+                return budget.runOperation(request.getSerializedSize(), () -> sendToLeader(route, request));
+            }
+            return requiresUpload(response)
+                    ? budget.runOperation(request.getSerializedSize(), () -> uploadAndSend(route, request, 1))
+                    : CompletableFuture.completedFuture(response);
+        });
+    }
+
+    private CompletableFuture<Response> sendRead(ShardRoute route, Request request) {
+        return new HedgedRead(route.getShard(), request)
+                .awaitResponse(
+                        leaderCaller.sendAttempt(route, route.getDestination(), request),
+                        eventLoop,
+                        READ_HEDGE_DELAY_NANOS);
+    }
+
+    private CompletableFuture<Response> compressAndSend(ShardRoute route, Request request) {
+        return CompletableFuture.supplyAsync(
+                        () -> Requests.mapBlocks(request, RequestRouter::compressBlock)
+                                .build(),
+                        environment.getBackgroundExecutor())
+                .thenCompose(compressed -> {
+                    try {
+                        checkArgument(!request.hasInternal(), "A forwarded request has uncompressed_data");
+                        RequestValidator.validateRequest(compressed);
+                    } catch (IllegalArgumentException e) {
+                        return ErrorResponses.rejectRequest(e);
+                    }
+                    return sendToLeader(route, compressed);
+                });
+    }
+
+    private CompletableFuture<Response> sendToLeader(ShardRoute route, Request request) {
+        if (!fitsInline(request)) {
+            return uploadAndSend(route, request, 1);
+        }
+        return leaderCaller
+                .callLeader(route, request)
+                .thenCompose(response -> requiresUpload(response)
+                        ? uploadAndSend(route, request, 1)
+                        : CompletableFuture.completedFuture(response));
+    }
+
+    private CompletableFuture<Response> uploadAndSend(ShardRoute route, Request request, int uploadCount) {
+        if (uploadCount > MAX_UPLOAD_COUNT) {
+            return CompletableFuture.completedFuture(Failures.newResponse(
+                    FailureCode.STORE_UNAVAILABLE,
+                    "The upload generation expired during each of " + MAX_UPLOAD_COUNT + " uploads"));
+        }
+        Request generationRequest = Request.newBuilder()
+                .setDatabase(request.getDatabase())
+                .setGetLogPosition(GetLogPosition.getDefaultInstance())
+                .build();
+        return leaderCaller
+                .callLeader(route, generationRequest)
+                .thenCompose(status -> status.hasFailure()
+                        ? CompletableFuture.completedFuture(status)
+                        : sendUploaded(route, request, status.getLogStatus().getUploadGeneration()))
+                .thenCompose(response -> requiresUpload(response)
+                        ? uploadAndSend(route, request, uploadCount + 1)
+                        : CompletableFuture.completedFuture(response));
+    }
+
+    private CompletableFuture<Response> sendUploaded(ShardRoute route, Request request, long generation) {
+        return blockStore
+                .uploadBlocks(route.getIndex(), generation, request)
+                .handle((uploaded, error) -> error == null
+                        ? leaderCaller.callLeader(route, uploaded)
+                        : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error)))
+                .thenCompose(Function.identity());
+    }
+
+    private boolean fitsInline(Request request) {
+        return Requests.countBlockBytes(request) <= inlineCommitBytes;
+    }
+
+    private static boolean requiresUpload(Response response) {
+        return Failures.hasCode(response, FailureCode.UPLOAD_REQUIRED);
+    }
+
+    private static boolean hasUncompressedBlock(Request request) {
+        for (TableChange change : Requests.getChanges(request)) {
+            for (NewBlock block : change.getAddedBlocksList()) {
+                if (block.hasUncompressedData()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static NewBlock compressBlock(NewBlock block) {
+        return block.hasUncompressedData()
+                ? BlockCodec.compressBlock(block.getUncompressedData().toByteArray())
+                        .setMetadata(block.getMetadata())
+                        .build()
+                : block;
+    }
+}

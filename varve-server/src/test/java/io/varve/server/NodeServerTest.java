@@ -1,0 +1,91 @@
+package io.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import io.varve.client.Database;
+import io.varve.client.VarveClient;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses real threads, sockets and files. */
+class NodeServerTest {
+    private static final byte[] CONTENT = {1, 2, 3};
+
+    private final MemoryObjectStore store = new MemoryObjectStore();
+
+    @Test
+    void commitsSurviveHandoverAndAreReadableWithoutNodes() {
+        try (NodeServer first = startServer(4);
+                NodeServer second = startServer(4);
+                VarveClient client = VarveClient.connect(first.getAddress() + "," + second.getAddress())) {
+            List<String> names =
+                    IntStream.range(0, 12).mapToObj(index -> "database" + index).toList();
+            names.forEach(client::createDatabase);
+            first.close();
+            for (String name : names) {
+                assertThat(client.getDatabase(name)
+                                .newCommit()
+                                .addBlock("events", CONTENT)
+                                .commit()
+                                .version())
+                        .isEqualTo(1);
+            }
+        }
+        assertThat(store.list("nodes/", null).join().entries()).isEmpty();
+        try (StoreReader reader = StoreReader.open(store);
+                VarveClient client = VarveClient.connect(reader)) {
+            assertThat(client.listDatabases()).hasSize(12);
+            assertThat(client.getDatabase("database3").getSnapshot().readBlock("events", 1))
+                    .isEqualTo(CONTENT);
+            assertThatThrownBy(() -> client.createDatabase("other")).hasMessageContaining("read-only");
+        }
+    }
+
+    @Test
+    void differentShardCountIsRefused() {
+        startServer(2).close();
+
+        assertThatThrownBy(() -> startServer(3))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessage("Shard count 3 was requested, but the store was initialized with 2 shards");
+    }
+
+    @Test
+    void readerRefusesAnEmptyStoreWithoutWriting() {
+        assertThatThrownBy(() -> StoreReader.open(store)).hasMessageContaining("no Varve cluster");
+        assertThat(store.list("", null).join().entries()).isEmpty();
+    }
+
+    @Test
+    void embeddedNodeKeepsDataAndExcludesASecondInstance(@TempDir Path directory) {
+        try (EmbeddedVarve varve = EmbeddedVarve.open(directory)) {
+            varve.getClient().createDatabase("acme");
+            varve.getClient()
+                    .getDatabase("acme")
+                    .newCommit()
+                    .addBlock("events", CONTENT)
+                    .commit();
+            assertThatThrownBy(() -> EmbeddedVarve.open(directory)).hasMessageContaining("already open");
+        }
+        try (EmbeddedVarve varve = EmbeddedVarve.open(directory)) {
+            Database database = varve.getClient().getDatabase("acme");
+            assertThat(database.getSnapshot().readBlock("events", 1)).isEqualTo(CONTENT);
+            assertThat(database.newCommit().addBlock("events", CONTENT).commit().version())
+                    .isEqualTo(2);
+        }
+    }
+
+    private NodeServer startServer(int shardCount) {
+        return NodeServer.start(
+                store,
+                HostAndPort.fromString("127.0.0.1:0"),
+                null,
+                NodeOptions.builder().shardCount(shardCount).build());
+    }
+}

@@ -1,0 +1,118 @@
+package io.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.Limits;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.ReadBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest {
+    private final VirtualCluster cluster = VirtualCluster.startBalanced(1, 3, 6);
+    private final String database = cluster.createDatabaseOn(0);
+
+    @Test
+    void onlyForwardedResponsesNameTheLeader() {
+        Request commit = cluster.newCommit(database, BlockCodec.compressBlock(new byte[10]));
+        Response forwarded = cluster.callNode(1, commit);
+        Response direct = cluster.callNode(0, commit);
+
+        assertThat(forwarded.getLeaderAddress()).isEqualTo(cluster.getProcess(0).address);
+        assertThat(forwarded.getReceipt().getVersion()).isEqualTo(1);
+        assertThat(direct.getLeaderAddress()).isEmpty();
+        assertThat(direct.getReceipt()).isEqualTo(forwarded.getReceipt());
+    }
+
+    @Test
+    void largeUncompressedBlockIsUploadedAndReadableOnEveryNode() {
+        byte[] content = generateBytes(2 << 20);
+        CommitReceipt receipt = commitUncompressed(content).getReceipt();
+
+        assertThat(cluster.listKeys("shards/" + Requests.getShard(database, cluster.shardCount) + "/data/"))
+                .hasSize(1);
+        for (int index = 0; index < 3; index++) {
+            assertThat(BlockCodec.decompressBlock(readBlock(index, receipt).getBlockContent()))
+                    .isEqualTo(content);
+        }
+    }
+
+    @Test
+    void missingBlockObjectIsAnErrorUnlessCached() {
+        CommitReceipt receipt = commitUncompressed(generateBytes(2 << 20)).getReceipt();
+        BlockContent cached = readBlock(1, receipt).getBlockContent();
+        List<String> keys = cluster.listKeys("shards/" + Requests.getShard(database, cluster.shardCount) + "/data/");
+        cluster.store.delete(keys).join();
+
+        assertThat(readBlock(1, receipt).getBlockContent()).isEqualTo(cached);
+        Failure failure = readBlock(2, receipt).getFailure();
+        assertThat(failure.getCode()).isEqualTo(FailureCode.CORRUPT_DATA);
+        assertThat(failure.getMessage()).contains(keys.get(0));
+    }
+
+    @Test
+    void blockThatCompressesAboveTheLimitIsInvalid() {
+        Failure failure = commitUncompressed(generateBytes(5 << 20)).getFailure();
+
+        assertThat(failure.getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT);
+        assertThat(failure.getMessage()).contains("the limit is " + Limits.MAX_STORED_BLOCK_BYTES);
+    }
+
+    @Test
+    void lostResponseOfAppliedCommitIsUncertain() {
+        cluster.dropsMessage = (from, to) -> from.startsWith("node0");
+        Request commit = cluster.newCommit(database, BlockCodec.compressBlock(new byte[10]));
+
+        assertThat(cluster.callNode(1, commit).getFailure().getCode()).isEqualTo(FailureCode.LEADERSHIP_LOST);
+        assertThat(cluster.callNode(1, commit).getReplayed()).isTrue();
+    }
+
+    @Test
+    void requestIsHeldUntilTheShardHasALeader() {
+        cluster.getProcess(0).kill();
+        Response response = cluster.callNode(1, cluster.newCommit(database, BlockCodec.compressBlock(new byte[10])));
+
+        assertThat(response.getReceipt().getVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void forwardedRequestIsNotForwardedAgain() {
+        Request commit = cluster.newCommit(database, BlockCodec.compressBlock(new byte[10])).toBuilder()
+                .setInternal(InternalContext.getDefaultInstance())
+                .build();
+
+        assertThat(cluster.callNode(1, commit).getFailure().getCode()).isEqualTo(FailureCode.NOT_LEADER);
+    }
+
+    private Response commitUncompressed(byte[] content) {
+        return cluster.callNode(
+                1,
+                cluster.newCommit(database, NewBlock.newBuilder().setUncompressedData(ByteString.copyFrom(content))));
+    }
+
+    private Response readBlock(int nodeIndex, CommitReceipt receipt) {
+        ReadBlock.Builder read = ReadBlock.newBuilder()
+                .setVersion(receipt.getVersion())
+                .setTable("events")
+                .setBlockId(receipt.getFirstBlockId());
+        return cluster.callNode(
+                nodeIndex,
+                Request.newBuilder().setDatabase(database).setReadBlock(read).build());
+    }
+
+    private byte[] generateBytes(int size) {
+        byte[] content = new byte[size];
+        cluster.environment.getRandom().nextBytes(content);
+        return content;
+    }
+}

@@ -1,0 +1,176 @@
+package io.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.RequestId;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.ShardDescriptor;
+import io.varve.protocol.v1.TableChange;
+import io.varve.storage.ListPage;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/** Nodes that share one store and one network, on one thread in virtual time. */
+final class VirtualCluster {
+    final VirtualEnvironment environment;
+    final MemoryObjectStore store = new MemoryObjectStore();
+    final Map<String, VirtualProcess> processes = new TreeMap<>();
+    final int shardCount;
+    /** Drops requests and responses by sender and receiver address. */
+    BiPredicate<String, String> dropsMessage = (from, to) -> false;
+    /** Drops only requests, like a firewall that blocks connections in one direction. */
+    BiPredicate<String, String> dropsRequest = (from, to) -> false;
+
+    long messageCount;
+    long storeRequestCount;
+
+    VirtualCluster(long seed, int shardCount) {
+        environment = new VirtualEnvironment(seed);
+        this.shardCount = shardCount;
+    }
+
+    static VirtualCluster startBalanced(long seed, int nodeCount, int shardCount) {
+        VirtualCluster cluster = new VirtualCluster(seed, shardCount);
+        IntStream.range(0, nodeCount).forEach(cluster::startNode);
+        cluster.awaitBalance(Duration.ofSeconds(15));
+        cluster.runSeconds(2);
+        return cluster;
+    }
+
+    void startNode(int index) {
+        VirtualProcess process = new VirtualProcess(this, "node" + index + ":7400");
+        processes.put(process.address, process);
+        Node.open(
+                        new NodeRuntime(process, process, process, process.address),
+                        NodeOptions.builder().shardCount(shardCount).build())
+                .thenAccept(node -> {
+                    process.node = node;
+                    node.joinCluster();
+                });
+    }
+
+    VirtualProcess getProcess(int index) {
+        return processes.get("node" + index + ":7400");
+    }
+
+    CompletableFuture<Void> terminateNode(int index) {
+        VirtualProcess process = getProcess(index);
+        return process.node.shutDown().thenRun(process::kill);
+    }
+
+    void isolateNode(int index) {
+        String address = getProcess(index).address;
+        dropsMessage = (from, to) -> from.equals(address) != to.equals(address);
+    }
+
+    void healNetwork() {
+        dropsMessage = (from, to) -> false;
+        dropsRequest = dropsMessage;
+    }
+
+    void runSeconds(int seconds) {
+        environment.runFor(Duration.ofSeconds(seconds));
+    }
+
+    /** Waits until all running nodes except {@code excluded} agree on a balanced placement among themselves. */
+    void awaitBalance(Duration timeout, VirtualProcess... excluded) {
+        List<VirtualProcess> expected = processes.values().stream()
+                .filter(process -> !process.isKilled && !List.of(excluded).contains(process))
+                .toList();
+        long deadlineNanos = environment.nanoTime() + timeout.toNanos();
+        while (!isBalanced(expected)) {
+            assertThat(environment.nanoTime())
+                    .as("time at which the cluster is still unbalanced")
+                    .isLessThan(deadlineNanos);
+            environment.runFor(Duration.ofMillis(20));
+        }
+    }
+
+    private boolean isBalanced(List<VirtualProcess> expected) {
+        if (expected.stream().anyMatch(process -> process.node == null)) {
+            return false;
+        }
+        List<String> leaderIds = getLeaderIds(expected.get(0));
+        IntSummaryStatistics loads = expected.stream()
+                .mapToInt(process -> Collections.frequency(leaderIds, process.node.getId()))
+                .summaryStatistics();
+        return loads.getSum() == shardCount
+                && loads.getMax() - loads.getMin() <= 1
+                && expected.stream()
+                        .allMatch(process -> process.node.getStatus().getNodesCount() >= expected.size()
+                                && getLeaderIds(process).equals(leaderIds));
+    }
+
+    static List<String> getLeaderIds(VirtualProcess observer) {
+        return observer.node.getStatus().getShardsList().stream()
+                .map(ShardDescriptor::getLeaderId)
+                .toList();
+    }
+
+    /** Returns the number of takeovers so far, which is the sum of the highest epoch of each shard. */
+    long countTakeovers() {
+        return IntStream.range(0, shardCount)
+                .mapToLong(shard -> processes.values().stream()
+                        .mapToLong(process ->
+                                process.node.getStatus().getShards(shard).getEpoch())
+                        .max()
+                        .orElseThrow())
+                .sum();
+    }
+
+    int countLedShards(int index) {
+        return Collections.frequency(
+                getLeaderIds(getProcess(index)), getProcess(index).node.getId());
+    }
+
+    List<String> listKeys(String prefix) {
+        return store.list(prefix, null).join().entries().stream()
+                .map(ListPage.Entry::key)
+                .toList();
+    }
+
+    /** Creates a database in a shard that node {@code index} leads. */
+    String createDatabaseOn(int index) {
+        VirtualProcess leader = getProcess(index);
+        String name = IntStream.range(0, 10_000)
+                .mapToObj(number -> "database" + number)
+                .filter(candidate -> getLeaderIds(leader)
+                        .get(Requests.getShard(candidate, shardCount))
+                        .equals(leader.node.getId()))
+                .findFirst()
+                .orElseThrow();
+        Request.Builder create = newMutation(name).setCreateDatabase(CreateDatabase.getDefaultInstance());
+        assertThat(callNode(index, create.build()).hasReceipt()).isTrue();
+        return name;
+    }
+
+    Response callNode(int index, Request request) {
+        return environment.await(getProcess(index).node.handle(request));
+    }
+
+    Request newCommit(String database, NewBlock.Builder block) {
+        return newMutation(database)
+                .setCommit(Commit.newBuilder()
+                        .addChanges(TableChange.newBuilder().setTable("events").addAddedBlocks(block)))
+                .build();
+    }
+
+    private Request.Builder newMutation(String database) {
+        RequestId id = RequestId.generate(environment.currentTimeMillis(), environment.getRandom());
+        return Request.newBuilder().setDatabase(database).setRequestId(id.toString());
+    }
+}

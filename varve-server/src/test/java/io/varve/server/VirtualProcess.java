@@ -1,0 +1,213 @@
+package io.varve.server;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.Transport;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One node process in virtual time, with its own connection to the store and to the network. */
+final class VirtualProcess implements Environment, EventLoop, Transport, ObjectStore {
+    private static final long NETWORK_DELAY_NANOS = 250_000;
+
+    final String address;
+    Node node;
+    boolean isKilled;
+    /** Multiplies the latency of the store. */
+    double storeSlowdown = 1;
+
+    boolean isStoreReachable = true;
+
+    private final VirtualCluster cluster;
+    private final VirtualEnvironment environment;
+    private final List<Runnable> deferredTasks = new ArrayList<>();
+    private final Set<Consumer<Response>> openCalls = new LinkedHashSet<>();
+    private final long clockOffsetNanos;
+    private boolean isPaused;
+
+    VirtualProcess(VirtualCluster cluster, String address) {
+        this.cluster = cluster;
+        this.address = address;
+        environment = cluster.environment;
+        clockOffsetNanos = environment.getRandom().nextLong() / 4;
+    }
+
+    void kill() {
+        isKilled = true;
+        List.copyOf(openCalls)
+                .forEach(call -> call.accept(Failures.newResponse(FailureCode.CONNECTION_LOST, "Connection reset")));
+    }
+
+    void pause() {
+        isPaused = true;
+    }
+
+    void resume() {
+        isPaused = false;
+        deferredTasks.forEach(this::execute);
+        deferredTasks.clear();
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        Runnable guardedTask = () -> {
+            if (!isKilled && !isCancelled.get()) {
+                task.run();
+            }
+        };
+        Cancellable timer = environment.schedule(delayNanos, () -> {
+            if (isPaused) {
+                deferredTasks.add(guardedTask);
+            } else {
+                guardedTask.run();
+            }
+        });
+        return () -> {
+            isCancelled.set(true);
+            timer.cancel();
+        };
+    }
+
+    @Override
+    public CompletableFuture<Response> send(String receiverAddress, Request request, long timeoutNanos) {
+        cluster.messageCount++;
+        CompletableFuture<Response> result = new CompletableFuture<>();
+        Cancellable timer =
+                schedule(timeoutNanos, () -> result.complete(Failures.newResponse(FailureCode.TIMEOUT, "Timeout")));
+        Consumer<Response> responder = response -> transmitMessage(
+                receiverAddress,
+                address,
+                () -> execute(() -> {
+                    timer.cancel();
+                    result.complete(response);
+                }));
+        if (!cluster.dropsRequest.test(address, receiverAddress)) {
+            transmitMessage(
+                    address,
+                    receiverAddress,
+                    () -> cluster.processes.get(receiverAddress).receiveRequest(request, responder));
+        }
+        return result;
+    }
+
+    private void transmitMessage(String from, String to, Runnable delivery) {
+        if (!cluster.dropsMessage.test(from, to)) {
+            environment.schedule(NETWORK_DELAY_NANOS, delivery);
+        }
+    }
+
+    private void receiveRequest(Request request, Consumer<Response> responder) {
+        if (isKilled || node == null) {
+            responder.accept(Failures.newResponse(FailureCode.UNREACHABLE, "Connection refused"));
+            return;
+        }
+        openCalls.add(responder);
+        execute(() -> node.handle(request).thenAccept(response -> {
+            openCalls.remove(responder);
+            responder.accept(response);
+        }));
+    }
+
+    private <T> CompletableFuture<T> callStore(long medianMillis, Supplier<CompletableFuture<T>> operation) {
+        cluster.storeRequestCount++;
+        CompletableFuture<T> result = new CompletableFuture<>();
+        long delayNanos = (long)
+                (medianMillis * 1e6 * storeSlowdown * Math.exp(0.3 * getRandom().nextGaussian()));
+        environment.schedule(delayNanos / 2, () -> {
+            CompletableFuture<T> reply = isStoreReachable
+                    ? operation.get()
+                    : CompletableFuture.failedFuture(new StorageException("Outage", null));
+            schedule(delayNanos / 2, () -> Futures.propagateResult(reply, result));
+        });
+        return result;
+    }
+
+    private CompletableFuture<WriteResult> writeObject(Supplier<CompletableFuture<WriteResult>> write) {
+        return callStore(40, write).exceptionally(error -> new WriteResult.Unknown(WriteResult.Reason.OTHER, "Outage"));
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        return callStore(25, () -> cluster.store.get(key, range));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return writeObject(() -> cluster.store.putIfAbsent(key, bytes));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return writeObject(() -> cluster.store.compareAndSwap(key, token, bytes));
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, String continuation) {
+        return callStore(20, () -> cluster.store.list(prefix, continuation));
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        return callStore(25, () -> cluster.store.delete(keys));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public long nanoTime() {
+        return environment.nanoTime() + clockOffsetNanos;
+    }
+
+    @Override
+    public long currentTimeMillis() {
+        return environment.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return environment.getRandom();
+    }
+
+    @Override
+    public EventLoop newEventLoop() {
+        return this;
+    }
+
+    @Override
+    public Executor getBackgroundExecutor() {
+        return this;
+    }
+
+    @Override
+    public void close() {
+        kill();
+    }
+}
