@@ -36,7 +36,8 @@ record BucketEndpoint(URI url, String region) {
                 .resolveEndpoint(
                         parameters -> parameters.bucket(location.bucket()).region(Region.of(region)))
                 .join()
-                .url();
+                .endpointUrl()
+                .toUri();
         return new BucketEndpoint(url, region);
     }
 

@@ -6,9 +6,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -37,7 +37,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +46,9 @@ import org.jspecify.annotations.Nullable;
  * request, and it is sent at most once. journal/s3-client.md compares it with the SDK's clients.
  */
 final class HttpTransport implements AutoCloseable {
-    static final int MAX_REQUESTS_IN_FLIGHT = 8192;
+    private static final int MAX_REQUESTS_IN_FLIGHT = 8192;
     private static final int MAX_EVENT_LOOPS = 4;
+    private static final int BACKLOG_TASK_COUNT = 4;
 
     private final URI url;
     private final int port;
@@ -59,7 +59,6 @@ final class HttpTransport implements AutoCloseable {
             Executors.newFixedThreadPool(MAX_EVENT_LOOPS, new DefaultThreadFactory("varve-s3-worker", true));
     private final List<ConnectionPool> pools = new ArrayList<>();
     private final Set<HttpExchange> exchanges = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger requestCount = new AtomicInteger();
 
     HttpTransport(URI url, Duration requestTimeout) {
         boolean secure = url.getScheme().equals("https");
@@ -71,7 +70,7 @@ final class HttpTransport implements AutoCloseable {
                 Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()),
                 new DefaultThreadFactory("varve-s3", true),
                 NioIoHandler.newFactory());
-        eventLoops.forEach(eventLoop -> pools.add(new ConnectionPool((EventLoop) eventLoop)));
+        eventLoops.forEach(eventLoop -> pools.add(new ConnectionPool((SingleThreadEventLoop) eventLoop)));
     }
 
     private static SslContext createSslContext() {
@@ -86,7 +85,7 @@ final class HttpTransport implements AutoCloseable {
 
     /** Sends the request that {@code requestFactory} builds on an event loop, which keeps signing off the caller's thread. */
     CompletableFuture<HttpReply> sendRequest(Supplier<FullHttpRequest> requestFactory) {
-        ConnectionPool pool = pools.get(Math.floorMod(requestCount.getAndIncrement(), pools.size()));
+        ConnectionPool pool = selectPool();
         HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop);
         if (exchanges.size() >= MAX_REQUESTS_IN_FLIGHT) {
             exchange.failRequest("the limit of " + MAX_REQUESTS_IN_FLIGHT + " requests in flight is reached", null);
@@ -101,6 +100,21 @@ final class HttpTransport implements AutoCloseable {
             exchange.failRequest("the store is closed", e);
         }
         return reply;
+    }
+
+    // Waking a thread costs about as much as a request, so the next event loop is used only when this one is behind.
+    private ConnectionPool selectPool() {
+        ConnectionPool selected = pools.get(0);
+        for (ConnectionPool pool : pools) {
+            int pendingTaskCount = pool.eventLoop.pendingTasks();
+            if (pendingTaskCount < BACKLOG_TASK_COUNT) {
+                return pool;
+            }
+            if (pendingTaskCount < selected.eventLoop.pendingTasks()) {
+                selected = pool;
+            }
+        }
+        return selected;
     }
 
     /** Returns an executor for work that would delay the other requests of an event loop. */
@@ -119,11 +133,11 @@ final class HttpTransport implements AutoCloseable {
 
     /** The connections of one event loop, used only on that event loop. */
     private final class ConnectionPool {
-        private final EventLoop eventLoop;
+        private final SingleThreadEventLoop eventLoop;
         private final Deque<HttpConnection> idleConnections = new ArrayDeque<>();
         private @Nullable CompletableFuture<InetAddress[]> addressLookup;
 
-        ConnectionPool(EventLoop eventLoop) {
+        ConnectionPool(SingleThreadEventLoop eventLoop) {
             this.eventLoop = eventLoop;
             eventLoop.scheduleWithFixedDelay(this::closeExpiredConnections, 1, 1, TimeUnit.SECONDS);
         }
