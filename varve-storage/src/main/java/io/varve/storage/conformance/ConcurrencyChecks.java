@@ -15,8 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Checks that overlapping operations on one key are atomic. */
@@ -30,6 +31,7 @@ final class ConcurrencyChecks {
     private static final int ROUND_COUNT = 20;
     private static final int THREAD_COUNT = 8;
     private static final int BODY_BYTES = 64 << 10;
+    private static final long DELETE_DELAY_STEP_NANOS = 100_000;
 
     private ConcurrencyChecks() {}
 
@@ -50,7 +52,7 @@ final class ConcurrencyChecks {
 
     private static void assertOneWinner(CheckContext context, String name, Function<ByteBuffer, WriteResult> write) {
         record Attempt(ByteBuffer bytes, WriteResult result) {}
-        List<Attempt> attempts = runConcurrently(THREAD_COUNT, index -> {
+        List<Attempt> attempts = runConcurrently(() -> {
             ByteBuffer bytes = generateBytes(BODY_BYTES);
             return new Attempt(bytes, write.apply(bytes));
         });
@@ -67,11 +69,12 @@ final class ConcurrencyChecks {
     private static void checkDeleteRace(CheckContext context) {
         for (int round = 0; round < ROUND_COUNT; round++) {
             String token = context.createObject("object", generateBytes(16));
-            runConcurrently(
-                    2,
-                    index -> index == 0
-                            ? context.compareAndSwap("object", token, generateBytes(16))
-                            : awaitResult(context.store.delete(List.of(context.prefix + "object"))));
+            CompletableFuture<WriteResult> swap =
+                    context.store.compareAndSwap(context.prefix + "object", token, generateBytes(16));
+            // The delete must fall between the swap's comparison and its write, so each round starts it later.
+            LockSupport.parkNanos(round * DELETE_DELAY_STEP_NANOS);
+            context.deleteObjects(List.of("object"));
+            awaitResult(swap);
             context.assertAbsent("object");
         }
     }
@@ -95,14 +98,14 @@ final class ConcurrencyChecks {
         }
     }
 
-    private static <T> List<T> runConcurrently(int threadCount, IntFunction<T> task) {
-        ExecutorService threads = Executors.newFixedThreadPool(threadCount);
-        Phaser barrier = new Phaser(threadCount);
-        List<CompletableFuture<T>> results = IntStream.range(0, threadCount)
+    private static <T> List<T> runConcurrently(Supplier<T> task) {
+        ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+        Phaser barrier = new Phaser(THREAD_COUNT);
+        List<CompletableFuture<T>> results = IntStream.range(0, THREAD_COUNT)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> {
                             barrier.arriveAndAwaitAdvance();
-                            return task.apply(index);
+                            return task.get();
                         },
                         threads))
                 .toList();
