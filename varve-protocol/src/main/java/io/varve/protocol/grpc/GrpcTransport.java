@@ -25,13 +25,14 @@ public final class GrpcTransport implements Transport {
     private enum TrafficClass {
         /** Probes, whose delay would be mistaken for a node failure. */
         CONTROL,
+        /** Updates for a standby, which would read the store if they arrived out of order. */
+        REPLICATION,
         SMALL,
         BULK
     }
 
     private record ConnectionKey(String address, TrafficClass trafficClass) {}
 
-    private static final int MAX_CONTROL_REQUEST_BYTES = 8 << 10;
     private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
     private static final int MAX_THREAD_COUNT = 4;
 
@@ -95,12 +96,13 @@ public final class GrpcTransport implements Transport {
     }
 
     private static TrafficClass classifyRequest(Request request) {
-        int size = request.getSerializedSize();
-        if (size > MAX_SMALL_REQUEST_BYTES || (request.hasReadBlock() && !request.hasInternal())) {
-            return TrafficClass.BULK;
+        if (Requests.getKind(request) == Requests.Kind.NODE) {
+            return request.getPeer().hasStandbyUpdate() ? TrafficClass.REPLICATION : TrafficClass.CONTROL;
         }
-        return size <= MAX_CONTROL_REQUEST_BYTES && Requests.getKind(request) == Requests.Kind.NODE
-                ? TrafficClass.CONTROL
+        // A forwarded read_block returns only a location.
+        boolean returnsBlock = request.hasReadBlock() && !request.hasInternal();
+        return returnsBlock || request.getSerializedSize() > MAX_SMALL_REQUEST_BYTES
+                ? TrafficClass.BULK
                 : TrafficClass.SMALL;
     }
 }

@@ -60,7 +60,8 @@ public final class Membership {
 
     /** Returns whether some node may be running whose gossip does not reach this one. */
     public boolean isPartitionPossible() {
-        return !view.getUnreachableNodes().isEmpty() || !detector.getSuspectedIds().isEmpty();
+        return !view.getUnreachableNodes().isEmpty()
+                || !detector.getSuspectedIds().isEmpty();
     }
 
     public boolean isDiscoveryComplete() {
@@ -118,7 +119,9 @@ public final class Membership {
     }
 
     public void answerProbe(Probe probe, Consumer<PeerResponse.Builder> responder) {
- if (probe.hasSender()) { view.mergeMember(probe.getSender()); }
+        if (probe.hasSender()) {
+            view.mergeMember(probe.getSender());
+        }
         PeerResponse.Builder response = PeerResponse.newBuilder()
                 .setAccepted(true)
                 .setEntries(view.getDifferingEntries(probe.getViewDigestsList()));

@@ -66,7 +66,10 @@ final class ProbeRound {
     }
 
     private void sendProbe(int holdMillis, boolean isFirstAttempt) {
-        Probe.Builder probe = Probe.newBuilder().setHoldMs(holdMillis).setSender(view.getOwnMember()).addAllViewDigests(view.getDigests());
+        Probe.Builder probe = Probe.newBuilder()
+                .setHoldMs(holdMillis)
+                .setSender(view.getOwnMember())
+                .addAllViewDigests(view.getDigests());
         loop.callPeer(target, PeerRequest.newBuilder().setProbe(probe), holdMillis + timeoutMillis, response -> {
             view.mergeEntries(response.getPeer().getEntries());
             if (response.hasPeer()) {

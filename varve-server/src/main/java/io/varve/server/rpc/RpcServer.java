@@ -34,7 +34,9 @@ import org.slf4j.LoggerFactory;
 /** Serves the Varve and Peer services, with gRPC health and reflection. The handler runs on network threads. */
 public final class RpcServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
-    private static final int MAX_THREAD_COUNT = 8;
+    /** More threads sleep and wake more often, which costs more CPU for each request (journal/rpc-batching.md). */
+    private static final int MAX_THREAD_COUNT = 4;
+
     private static final int MAX_STREAMS_PER_CONNECTION = 128;
     private static final long DRAIN_TIMEOUT_SECONDS = 2;
     /** Long enough for a paused worker to keep its connection. */

@@ -1,0 +1,28 @@
+# Telling a silent leader from a slow store
+
+## Problem
+
+Reads must finish within 500 ms while the leader is paused, so the client must leave it after about 200 ms. Commits also
+take that long whenever the store is slow, and re-sending those adds load at the worst time.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A 200 ms timeout for each attempt | Not built. With commits taking 1.5 s, it would send each about eight times. |
+| gRPC keepalive | Its minimum interval is 10 s. It is kept only to close dead connections. |
+| Probe a node that has sent nothing for 100 ms, and suspect it 100 ms later | Chosen. Nodes answer probes from memory. In `FailoverTest`, 1,000 commits of 1.5 s cause no re-send and fewer than 30 probes. |
+
+One task, every 10 ms, drives all deadlines and re-sends, on a clock that advances at most 50 ms a step. A paused client
+therefore wakes with its timeout almost unspent and suspects no node, without a special case for pauses.
+
+## Mistakes in the first version
+
+- It stayed with a leader that answered probes. A leader cut off from its peers and the store does that after it has been
+  replaced. An attempt older than 400 ms now also asks the standby for the shard map.
+- On a leader change it avoided the node of the last failure, which is usually the standby that has just taken over.
+  With a takeover at 200 ms and an empty retry budget, 5,000 commits finished at 701 ms of virtual time. They now finish
+  before 280 ms.
+- A replayed answer to a re-send could overtake the original answer, so a first run of a job could report `replayed`.
+  A replay now waits up to 50 ms for pending attempts, and no mutation is sent before some node has answered, because a
+  new JVM's first connection can take longer than the suspicion threshold.
