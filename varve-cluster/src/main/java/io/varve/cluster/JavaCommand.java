@@ -17,6 +17,7 @@ public final class JavaCommand {
     private final List<String> jvmOptions = new ArrayList<>(JvmOptions.readOptions("common"));
     private final List<String> arguments = new ArrayList<>();
     private final Map<String, String> environment = new TreeMap<>();
+    private String classPath = System.getProperty("java.class.path");
     private boolean isPiped;
     private boolean isDetached;
 
@@ -28,6 +29,11 @@ public final class JavaCommand {
 
     public JavaCommand addJvmOptions(List<String> options) {
         jvmOptions.addAll(options);
+        return this;
+    }
+
+    public JavaCommand appendClassPath(String entries) {
+        classPath += File.pathSeparator + entries;
         return this;
     }
 
@@ -70,7 +76,7 @@ public final class JavaCommand {
         }
         builder.environment().putAll(environment);
         // As an argument, the class path would exceed the length of command line that ProcessHandle reports.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", classPath);
         try {
             JavaProcess process = new JavaProcess(builder.start(), logFile);
             if (!isDetached) {

@@ -1,0 +1,126 @@
+package io.varve.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.OperationLog;
+import io.varve.bench.load.RunClock;
+import io.varve.bench.load.Window;
+import io.varve.bench.report.LoadSummary;
+import io.varve.bench.report.Report;
+import io.varve.bench.report.WriteStalls;
+import io.varve.bench.run.Deployment;
+import io.varve.bench.run.Scenario;
+import io.varve.client.ClusterStatus;
+import io.varve.cluster.LocalCluster;
+import io.varve.cluster.ServerProcess;
+import io.varve.protocol.Requests;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** Stops the busiest database's leader once in each third of the window, and then brings that node back. */
+final class FailoverScenario implements Scenario {
+    private static final long SIGNAL_DELAY_MICROS = 500_000;
+    private static final long MAX_OUTAGE_MICROS = 3_000_000;
+    private static final int MIN_DURATION_SECONDS = 9;
+
+    /** SIGSTOP is first because a resumed node, unlike a restarted one, needs no time to warm up. */
+    private enum Signal {
+        SIGSTOP,
+        SIGTERM,
+        SIGKILL
+    }
+
+    private record Outage(Signal signal, Window down, Window phase) {}
+
+    private final LoadSpec spec;
+    private final PrintWriter progress;
+    private final int[] shards;
+    private final List<Outage> outages = new ArrayList<>();
+
+    FailoverScenario(LoadSpec spec, PrintWriter progress) {
+        checkArgument(
+                spec.window().getSeconds() >= MIN_DURATION_SECONDS,
+                "--duration is %s s; failover needs at least " + MIN_DURATION_SECONDS + " s",
+                spec.window().getSeconds());
+        this.spec = spec;
+        this.progress = progress;
+        this.shards = new int[spec.traffic().databaseCount()];
+    }
+
+    @Override
+    public void runBesideLoad(Deployment deployment, RunClock clock) {
+        LocalCluster cluster = deployment.findLocalCluster().orElseThrow();
+        ClusterStatus status = deployment.getClient().getClusterStatus();
+        Arrays.setAll(
+                shards,
+                index -> Requests.getShard(
+                        spec.getDatabaseName(index), status.shards().size()));
+        long phaseMicros = (spec.window().endMicros() - spec.window().startMicros()) / Signal.values().length;
+        for (Signal signal : Signal.values()) {
+            long phaseStart = spec.window().startMicros() + outages.size() * phaseMicros;
+            Window phase = new Window(phaseStart, phaseStart + phaseMicros);
+            clock.waitUntil(phaseStart + SIGNAL_DELAY_MICROS);
+            ServerProcess leader = cluster.findLeader(shards[0]);
+            progress.println("Sending " + signal + " to " + leader.getName());
+            Window down =
+                    new Window(clock.getMicros(), clock.getMicros() + Math.min(MAX_OUTAGE_MICROS, phaseMicros / 2));
+            checkState(
+                    down.endMicros() <= phase.endMicros(),
+                    "The previous node came back too late for %s; use a longer --duration",
+                    signal);
+            stopNode(leader, signal, () -> clock.waitUntil(down.endMicros()));
+            outages.add(new Outage(signal, down, phase));
+        }
+    }
+
+    @Override
+    public Report createReport(List<OperationLog> logs) {
+        Report stalls = new Report();
+        Report details = new Report();
+        for (Outage outage : outages) {
+            String name = outage.signal().name().toLowerCase(Locale.ROOT);
+            Window down = outage.down();
+            // Commits that were in flight at the signal are the first to stall.
+            Window affected = new Window(down.startMicros() - SIGNAL_DELAY_MICROS, down.endMicros());
+            stalls.put(name, WriteStalls.findLongestMillis(logs, shards, affected));
+            details.put(
+                    name,
+                    new Report()
+                            .put(
+                                    "signal_time_seconds",
+                                    (down.startMicros() - spec.window().startMicros()) / 1e6)
+                            .put("outage_seconds", down.getSeconds())
+                            .putAll(new LoadSummary(spec.withWindow(affected), logs)
+                                    .toReport()
+                                    .selectFields("commit_p99_ms", "commit_max_ms", "read_p99_ms"))
+                            .put(
+                                    "rejoin_write_stall_ms",
+                                    WriteStalls.findLongestMillis(
+                                            logs,
+                                            shards,
+                                            new Window(
+                                                    down.endMicros(),
+                                                    outage.phase().endMicros()))));
+        }
+        return new Report().put("write_stall_ms", stalls).put("outages", details);
+    }
+
+    private static void stopNode(ServerProcess node, Signal signal, Runnable waitForOutageEnd) {
+        switch (signal) {
+            case SIGSTOP -> node.getProcess().pause();
+            case SIGTERM -> node.getProcess().terminate();
+            case SIGKILL -> node.getProcess().kill();
+        }
+        waitForOutageEnd.run();
+        if (signal == Signal.SIGSTOP) {
+            node.getProcess().resume();
+        } else {
+            node.restart();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.varve.bench;
+
+import io.varve.bench.report.Report;
+import io.varve.bench.run.BenchOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.Spec;
+
+/** A subcommand of {@code bench} that prints a report, and exits with 1 if it has a violation. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class ReportCommand implements Callable<Integer> {
+    @ParentCommand
+    private BenchCommand parent;
+
+    @Spec
+    private CommandSpec command;
+
+    abstract Report createReport(BenchOptions options) throws IOException;
+
+    final PrintWriter getProgressWriter() {
+        return command.commandLine().getErr();
+    }
+
+    @Override
+    public final Integer call() throws IOException {
+        Report report = new Report().put("workload", command.name()).putAll(createReport(parent.options));
+        command.commandLine()
+                .getOut()
+                .println(parent.format == BenchCommand.Format.JSON ? report.toJson() : report.toTable());
+        return report.hasViolations() ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+}

@@ -1,0 +1,32 @@
+package io.varve.bench;
+
+import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.Traffic;
+import io.varve.bench.report.Report;
+import io.varve.bench.run.BenchOptions;
+import io.varve.bench.run.LoadRun;
+import io.varve.bench.run.Scenario;
+import java.io.IOException;
+import java.time.Duration;
+
+/** A workload that consists of runs of open-loop traffic. */
+abstract class Workload extends ReportCommand {
+    static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+    /** Small machines get fewer workers, because every JVM needs CPU time to warm up. */
+    int getDefaultWorkerCount() {
+        return Math.max(2, Math.min(8, CORE_COUNT / 4));
+    }
+
+    Duration getDefaultDuration() {
+        return Duration.ofSeconds(20);
+    }
+
+    final LoadSpec createSpec(BenchOptions options, Traffic traffic) {
+        return options.createSpec(traffic, getDefaultWorkerCount(), getDefaultDuration());
+    }
+
+    final Report runTraffic(BenchOptions options, Traffic traffic) throws IOException {
+        return LoadRun.runLoad(options, createSpec(options, traffic), Scenario.NONE, getProgressWriter());
+    }
+}

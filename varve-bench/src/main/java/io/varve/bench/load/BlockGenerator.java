@@ -1,0 +1,83 @@
+package io.varve.bench.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.protocol.BlockCodec;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Makes unique blocks of binary event rows that compress about 2:1, to a given stored size. A block is a unique header
+ * and a random slice of a corpus, so making one costs a copy. Instances are thread-safe.
+ */
+final class BlockGenerator {
+    private static final int ROW_BYTES = 48;
+    private static final int HEADER_BYTES = 12;
+    private static final int CALIBRATION_BYTES = 256 << 10;
+
+    private final long generatorId;
+    private final byte[] corpus;
+
+    /** Measured uncompressed lengths, by mean stored size. */
+    private final NavigableMap<Double, Integer> lengths = new TreeMap<>();
+
+    BlockGenerator(int maxStoredBytes, RandomGenerator random) {
+        generatorId = random.nextLong();
+        corpus = createCorpus(Math.max(4 << 20, 6 * maxStoredBytes), random);
+        double storedBytes = 0;
+        for (int length = 2 * HEADER_BYTES; storedBytes <= maxStoredBytes; length += length / 2) {
+            storedBytes = measureStoredBytes(length);
+            lengths.put(storedBytes, length);
+        }
+    }
+
+    /** Blocks with different {@code sequence} values differ. */
+    byte[] createBlock(int sequence, int storedBytes) {
+        Map.Entry<Double, Integer> lower = requireNonNull(lengths.floorEntry((double) storedBytes));
+        Map.Entry<Double, Integer> upper = requireNonNull(lengths.higherEntry((double) storedBytes));
+        double fraction = (storedBytes - lower.getKey()) / (upper.getKey() - lower.getKey());
+        return sliceCorpus(
+                sequence, lower.getValue() + (int) Math.round(fraction * (upper.getValue() - lower.getValue())));
+    }
+
+    private byte[] sliceCorpus(int sequence, int length) {
+        int offset =
+                new SplittableRandom(generatorId + sequence).nextInt((corpus.length - length) / ROW_BYTES) * ROW_BYTES;
+        byte[] block = Arrays.copyOfRange(corpus, offset, offset + length);
+        ByteBuffer.wrap(block).putLong(generatorId).putInt(sequence);
+        return block;
+    }
+
+    private double measureStoredBytes(int length) {
+        return IntStream.range(0, Math.max(1, Math.min(100, CALIBRATION_BYTES / length)))
+                .map(sequence -> BlockCodec.compressBlock(sliceCorpus(sequence, length))
+                        .getData()
+                        .size())
+                .average()
+                .orElseThrow();
+    }
+
+    private static byte[] createCorpus(int length, RandomGenerator random) {
+        ByteBuffer rows = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+        long timeMicros = random.nextLong(1L << 50);
+        while (rows.remaining() >= ROW_BYTES) {
+            timeMicros += (long) (random.nextExponential() * 5000);
+            long traceId = random.nextLong();
+            long userId = (long) Math.pow(1e6, random.nextDouble());
+            long amountCents = (long) Math.exp(7 + random.nextGaussian());
+            long durationMicros = (long) (random.nextExponential() * 20_000);
+            int eventType = (int) (random.nextExponential() * 3);
+            int status = random.nextInt(50) == 0 ? 500 : 200;
+            rows.putLong(timeMicros).putLong(traceId).putLong(userId).putLong(amountCents);
+            rows.putLong(durationMicros).putInt(eventType).putInt(status);
+        }
+        return rows.array();
+    }
+}

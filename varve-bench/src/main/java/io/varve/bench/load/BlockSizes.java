@@ -1,0 +1,53 @@
+package io.varve.bench.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.protocol.Limits;
+import java.util.random.RandomGenerator;
+
+/** A distribution of stored, that is compressed, block sizes. */
+public record BlockSizes(Shape shape, int lowBytes, int highBytes) {
+    public static final int MIN_BYTES = 64;
+
+    /** Leaves 1% below the limit, because the compressed size of a block varies around its nominal size. */
+    public static final int MAX_BYTES = Limits.MAX_STORED_BLOCK_BYTES / 100 * 99;
+
+    private static final double NORMAL_P99 = 2.326;
+
+    public enum Shape {
+        /** The bounds are the median and the 99th percentile. */
+        LOGNORMAL,
+        /** The bounds are the minimum and the maximum. */
+        LOG_UNIFORM
+    }
+
+    public BlockSizes {
+        checkArgument(
+                lowBytes >= MIN_BYTES && lowBytes <= highBytes && highBytes <= MAX_BYTES,
+                "Block sizes are %s to %s bytes; expected a range within %s to %s",
+                lowBytes,
+                highBytes,
+                MIN_BYTES,
+                MAX_BYTES);
+    }
+
+    public static BlockSizes ofFixed(int bytes) {
+        return new BlockSizes(Shape.LOG_UNIFORM, bytes, bytes);
+    }
+
+    int sampleBytes(RandomGenerator random) {
+        double exponent = shape == Shape.LOGNORMAL ? random.nextGaussian() / NORMAL_P99 : random.nextDouble();
+        return (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, lowBytes * Math.exp(exponent * getLogRatio())));
+    }
+
+    public double getMeanBytes() {
+        if (shape == Shape.LOGNORMAL) {
+            return lowBytes * Math.exp(Math.pow(getLogRatio() / NORMAL_P99, 2) / 2);
+        }
+        return lowBytes == highBytes ? lowBytes : (highBytes - lowBytes) / getLogRatio();
+    }
+
+    private double getLogRatio() {
+        return Math.log((double) highBytes / lowBytes);
+    }
+}

@@ -1,0 +1,125 @@
+package io.varve.bench.load;
+
+import io.varve.bench.load.LoggedOperation.Kind;
+import io.varve.bench.load.LoggedOperation.Result;
+import io.varve.bench.report.Report;
+import io.varve.client.CommitBuilder;
+import io.varve.client.Database;
+import io.varve.client.VarveClient;
+import io.varve.client.VersionConflictException;
+import io.varve.protocol.runtime.Futures;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests through the public client, with its default settings. */
+public final class ClientDriver implements Driver {
+    private final VarveClient client;
+    private final Database[] databases;
+    private final int firstConditionalIndex;
+
+    /** By database, the highest version that any reply has shown to this worker. */
+    private final AtomicLongArray knownVersions;
+
+    /** By database, a live block that this worker added, or 0. */
+    private final AtomicLongArray removableBlockIds;
+
+    /** Replacements that found no block to remove pass to later commits, which keeps their share. */
+    private final Semaphore dueReplacements = new Semaphore(0);
+
+    ClientDriver(VarveClient client, LoadSpec spec) {
+        int count = spec.traffic().databaseCount();
+        this.client = client;
+        databases = IntStream.range(0, count)
+                .mapToObj(spec::getDatabaseName)
+                .map(client::getDatabase)
+                .toArray(Database[]::new);
+        firstConditionalIndex =
+                spec.traffic().expectsVersions() ? new DatabaseDistribution(count).getFirstQuietIndex() : count;
+        knownVersions = new AtomicLongArray(count);
+        removableBlockIds = new AtomicLongArray(count);
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Worker.runProcess((endpoints, spec) -> {
+            VarveClient client = VarveClient.connect(endpoints);
+            client.getClusterStatus();
+            return new ClientDriver(client, spec);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Result> sendCommit(LoggedOperation commit, byte[] content) {
+        int index = commit.getDatabaseIndex();
+        CommitBuilder builder = databases[index].newCommit().addBlock(LoadSpec.TABLE, content);
+        if (commit.isKeyed()) {
+            ThreadLocalRandom random = ThreadLocalRandom.current();
+            builder.idempotencyKey(new UUID(random.nextLong(), random.nextLong()).toString());
+        }
+        if (index >= firstConditionalIndex) {
+            commit.setExpectedVersion(knownVersions.get(index));
+            builder.expectVersion(commit.getExpectedVersion());
+        }
+        commit.setRemovedBlockId(takeBlockToRemove(commit));
+        if (commit.getRemovedBlockId() != 0) {
+            builder.removeBlock(LoadSpec.TABLE, commit.getRemovedBlockId());
+        }
+        return builder.commitAsync().handle((receipt, error) -> {
+            if (error == null) {
+                commit.setReceipt(receipt.version(), receipt.firstBlockId());
+                observeVersion(index, receipt.version());
+                removableBlockIds.set(index, receipt.firstBlockId());
+                return Result.SUCCEEDED;
+            }
+            if (Futures.unwrapCause(error) instanceof VersionConflictException conflict) {
+                observeVersion(index, conflict.getCurrentVersion());
+                return Result.CONFLICT;
+            }
+            throw new CompletionException(Futures.unwrapCause(error));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation lastCommit) {
+        int index = read.getDatabaseIndex();
+        if (read.getKind() == Kind.BLOCK_READ && lastCommit != null) {
+            return databases[index]
+                    .getSnapshotAsync(lastCommit.getVersion())
+                    .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, lastCommit.getBlockId()))
+                    .thenApply(content -> lastCommit.hasContent(content) ? Result.SUCCEEDED : Result.INCORRECT);
+        }
+        read.setKind(Kind.LATEST_VERSION_READ);
+        long minVersion = knownVersions.get(index);
+        return databases[index].getSnapshotAsync().thenApply(snapshot -> {
+            observeVersion(index, snapshot.getVersion());
+            return snapshot.getVersion() >= minVersion ? Result.SUCCEEDED : Result.INCORRECT;
+        });
+    }
+
+    @Override
+    public Report finishRun(OperationLog log) {
+        client.close();
+        return new Report();
+    }
+
+    private long takeBlockToRemove(LoggedOperation commit) {
+        if (!commit.isReplacing() && !dueReplacements.tryAcquire()) {
+            return 0;
+        }
+        long blockId = removableBlockIds.getAndSet(commit.getDatabaseIndex(), 0);
+        if (blockId == 0) {
+            dueReplacements.release();
+        }
+        return blockId;
+    }
+
+    private void observeVersion(int databaseIndex, long version) {
+        knownVersions.accumulateAndGet(databaseIndex, version, Math::max);
+    }
+}

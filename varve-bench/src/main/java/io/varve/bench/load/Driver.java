@@ -1,0 +1,22 @@
+package io.varve.bench.load;
+
+import io.varve.bench.load.LoggedOperation.Result;
+import io.varve.bench.report.Report;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a worker's requests to the system under test. It is thread-safe and never waits for a reply. */
+public interface Driver {
+    /** Completes once {@code content}, which is uncompressed, is durable. A failed future counts as uncertain. */
+    CompletableFuture<Result> sendCommit(LoggedOperation commit, byte[] content);
+
+    /**
+     * A failed future counts as a failed read.
+     *
+     * @param lastCommit the newest commit to the same database that was acknowledged to this worker
+     */
+    CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation lastCommit);
+
+    /** Stops the driver after the last reply, and returns any figures of its own. */
+    Report finishRun(OperationLog log);
+}

@@ -1,0 +1,108 @@
+package io.varve.bench.load;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.varve.bench.load.LoggedOperation.Result;
+import io.varve.client.RejectedException;
+import io.varve.protocol.runtime.Futures;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each request of a log at its scheduled time, whatever happened to earlier ones, and records the result. */
+final class LoadGenerator {
+    /** An estimate of the heap that a request in flight holds besides its block. */
+    static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_LOGGED_ERRORS = 10;
+
+    private final OperationLog log;
+    private final BlockGenerator blocks;
+    private final Driver driver;
+    private final long maxInFlightBytes;
+    private final CountDownLatch unanswered;
+    private final AtomicInteger nextIndex = new AtomicInteger();
+    private final AtomicInteger errorCount = new AtomicInteger();
+    private final AtomicLong inFlightBytes = new AtomicLong();
+
+    /** By database, one more than the log index of the last acknowledged commit. */
+    private final AtomicIntegerArray lastCommits;
+
+    LoadGenerator(OperationLog log, int databaseCount, Driver driver, long maxInFlightBytes, RandomGenerator random) {
+        this.log = log;
+        this.blocks = new BlockGenerator(
+                log.stream().mapToInt(LoggedOperation::getNominalBytes).max().orElse(0), random);
+        this.driver = driver;
+        this.maxInFlightBytes = maxInFlightBytes;
+        this.unanswered = new CountDownLatch(log.size());
+        this.lastCommits = new AtomicIntegerArray(databaseCount);
+    }
+
+    /** The threads share the schedule, so compressing one large block does not delay the next request. */
+    void runSchedule(RunClock clock, int threadCount) {
+        ExecutorService senders = Executors.newFixedThreadPool(threadCount);
+        IntStream.range(0, threadCount)
+                .mapToObj(unused -> CompletableFuture.runAsync(() -> sendRequests(clock), senders))
+                .toList()
+                .forEach(CompletableFuture::join);
+        senders.shutdown();
+        if (!Uninterruptibles.awaitUninterruptibly(unanswered, DRAIN_TIMEOUT)) {
+            System.err.println(
+                    unanswered.getCount() + " requests are unanswered after " + DRAIN_TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    private void sendRequests(RunClock clock) {
+        for (int index = nextIndex.getAndIncrement(); index < log.size(); index = nextIndex.getAndIncrement()) {
+            LoggedOperation operation = log.get(index);
+            byte[] content = operation.isCommit() ? blocks.createBlock(index, operation.getNominalBytes()) : null;
+            if (content != null) {
+                operation.setContent(content);
+            }
+            operation.setSendTime(clock.waitUntil(operation.getScheduledMicros()));
+            sendRequest(operation, content)
+                    .whenComplete((result, error) ->
+                            recordResult(operation, error == null ? result : classifyError(operation, error), clock));
+        }
+    }
+
+    private CompletableFuture<Result> sendRequest(LoggedOperation operation, byte @Nullable [] content) {
+        if (inFlightBytes.addAndGet(getHeapBytes(operation)) > maxInFlightBytes) {
+            return CompletableFuture.completedFuture(Result.FAILED);
+        }
+        if (content != null) {
+            return driver.sendCommit(operation, content);
+        }
+        int lastIndex = lastCommits.get(operation.getDatabaseIndex()) - 1;
+        return driver.sendRead(operation, lastIndex < 0 ? null : log.get(lastIndex));
+    }
+
+    private void recordResult(LoggedOperation operation, Result result, RunClock clock) {
+        operation.setResult(result, clock.getMicros());
+        if (operation.isAcknowledgedCommit()) {
+            lastCommits.set(operation.getDatabaseIndex(), operation.getIndex() + 1);
+        }
+        inFlightBytes.addAndGet(-getHeapBytes(operation));
+        unanswered.countDown();
+    }
+
+    private Result classifyError(LoggedOperation operation, Throwable error) {
+        if (errorCount.incrementAndGet() <= MAX_LOGGED_ERRORS) {
+            error.printStackTrace();
+        }
+        boolean hasNoEffect = !operation.isCommit() || Futures.unwrapCause(error) instanceof RejectedException;
+        return hasNoEffect ? Result.FAILED : Result.UNCERTAIN;
+    }
+
+    private static int getHeapBytes(LoggedOperation operation) {
+        return operation.getNominalBytes() + REQUEST_OVERHEAD_BYTES;
+    }
+}

@@ -1,0 +1,54 @@
+package io.varve.bench.load;
+
+import io.varve.bench.load.LoggedOperation.Kind;
+import java.util.random.RandomGenerator;
+
+/** Draws all of a worker's requests before the run, so that no reply can influence an arrival time. */
+final class Schedule {
+    private Schedule() {}
+
+    static OperationLog createLog(LoadSpec spec, int workerIndex, RandomGenerator random) {
+        Traffic traffic = spec.traffic();
+        DatabaseDistribution databases = new DatabaseDistribution(traffic.databaseCount());
+        int firstQuietIndex = databases.getFirstQuietIndex();
+        double meanGapMicros = 1e6 * spec.workerCount() / traffic.getOperationsPerSecond();
+        OperationLog log = new OperationLog();
+        double steadyMicros = 0;
+        while (true) {
+            steadyMicros += random.nextExponential() * meanGapMicros;
+            long micros = applyRamp(steadyMicros, spec.window().startMicros() / 2.0);
+            if (micros >= spec.window().endMicros()) {
+                return log;
+            }
+            int databaseIndex = databases.sampleIndex(random);
+            if (traffic.expectsVersions() && databaseIndex >= firstQuietIndex) {
+                databaseIndex = findOwnedNeighbor(spec, workerIndex, databaseIndex, firstQuietIndex);
+            }
+            LoggedOperation operation = log.appendOperation();
+            if (random.nextDouble(1 + traffic.readsPerCommit()) < 1) {
+                operation.setSchedule(Kind.COMMIT, micros, databaseIndex);
+                operation.setCommitPlan(
+                        traffic.blockSizes().sampleBytes(random),
+                        random.nextDouble() < traffic.keyedShare(),
+                        random.nextDouble() < traffic.replacingShare());
+            } else {
+                Kind kind = random.nextBoolean() ? Kind.LATEST_VERSION_READ : Kind.BLOCK_READ;
+                operation.setSchedule(kind, micros, databaseIndex);
+            }
+        }
+    }
+
+    /** Maps arrivals at a constant rate to arrivals whose rate rises linearly until {@code rampMicros}. */
+    private static long applyRamp(double steadyMicros, double rampMicros) {
+        return (long)
+                (steadyMicros < rampMicros / 2
+                        ? Math.sqrt(2 * steadyMicros * rampMicros)
+                        : steadyMicros + rampMicros / 2);
+    }
+
+    /** A quiet database has one writer, which therefore knows the version to expect. */
+    private static int findOwnedNeighbor(LoadSpec spec, int workerIndex, int databaseIndex, int firstQuietIndex) {
+        int ownedIndex = databaseIndex - (databaseIndex - firstQuietIndex) % spec.workerCount() + workerIndex;
+        return ownedIndex < spec.traffic().databaseCount() ? ownedIndex : Math.max(0, ownedIndex - spec.workerCount());
+    }
+}

@@ -1,0 +1,57 @@
+package io.varve.bench.load;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.varve.bench.report.Report;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * The body of a worker process. It reads an {@link Assignment} from stdin, prints {@link #READY}, reads the start time,
+ * runs, writes its log to a file and prints the driver's report. {@link WorkerGroup} is the other side.
+ */
+public final class Worker {
+    static final String READY = "ready";
+
+    // Jackson also writes the records' derived getters, which the constructors do not take.
+    static final ObjectMapper JSON = new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private static final int SENDER_THREAD_COUNT = 4;
+
+    record Assignment(LoadSpec spec, int workerIndex, String address, String logFile) {}
+
+    private Worker() {}
+
+    /** Runs the driver that {@code driverFactory} makes for the address of the system under test, then exits. */
+    public static void runProcess(BiFunction<String, LoadSpec, Driver> driverFactory) throws IOException {
+        // A driver's threads would otherwise keep a failed process alive, and its parent waiting.
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+            error.printStackTrace();
+            Runtime.getRuntime().halt(1);
+        });
+        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        Assignment assignment = JSON.readValue(input.readLine(), Assignment.class);
+        LoadSpec spec = assignment.spec();
+        RandomGenerator random =
+                new SplittableRandom(new SplittableRandom(spec.seed()).nextLong() + assignment.workerIndex());
+        OperationLog log = Schedule.createLog(spec, assignment.workerIndex(), random);
+        Driver driver = driverFactory.apply(assignment.address(), spec);
+        long maxInFlightBytes = Runtime.getRuntime().maxMemory() / 3;
+        LoadGenerator generator =
+                new LoadGenerator(log, spec.traffic().databaseCount(), driver, maxInFlightBytes, random);
+        System.out.println(READY);
+
+        generator.runSchedule(new RunClock(Instant.parse(input.readLine())), SENDER_THREAD_COUNT);
+        Report report = driver.finishRun(log);
+        log.writeFile(Path.of(assignment.logFile()));
+        System.out.println(report.toJson());
+        System.exit(0);
+    }
+}

@@ -1,0 +1,78 @@
+package io.varve.bench.run;
+
+import io.varve.bench.load.RunClock;
+import io.varve.bench.load.Window;
+import io.varve.bench.report.Report;
+import io.varve.simulator.Counters;
+import io.varve.simulator.KeyClass;
+import io.varve.simulator.Operation;
+import io.varve.simulator.SimulatorControl;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+
+/** The requests that the simulators counted during the measured window. Without a simulator, each figure is NaN. */
+final class StoreUsage {
+    private final List<Counters> start;
+    private final List<Counters> end;
+
+    /** Blocks until the end of {@code window}. */
+    StoreUsage(Deployment deployment, RunClock clock, Window window) {
+        List<SimulatorControl> simulators =
+                deployment.getSimulators().stream().map(SimulatorControl::new).toList();
+        // The first call loads classes, which would make the reading at the start of the window late.
+        readCounters(simulators);
+        clock.waitUntil(window.startMicros());
+        // Only a reset restarts the overhead histogram. Other generators may be reading an external simulator.
+        deployment
+                .findLocalCluster()
+                .ifPresent(cluster -> cluster.getSimulatorControl().resetCounters());
+        start = readCounters(simulators);
+        clock.waitUntil(window.endMicros());
+        end = readCounters(simulators);
+    }
+
+    Report toReport(Predicate<KeyClass> isBilled, long commitCount, double payloadBytes) {
+        Predicate<Counters.Row> billed = row -> isBilled.test(row.keyClass());
+        Predicate<Counters.Row> writes = billed.and(row -> row.operation() == Operation.PUT);
+        Predicate<Counters.Row> reads = billed.and(row -> row.operation() == Operation.GET);
+        return new Report()
+                .put("store_writes_per_commit", sumIncrease(writes, Counters.Row::requestCount) / commitCount)
+                .put("store_reads_per_commit", sumIncrease(reads, Counters.Row::requestCount) / commitCount)
+                .put("store_bytes_per_payload_byte", sumIncrease(writes, Counters.Row::byteCount) / payloadBytes)
+                .put(
+                        "usd_per_million_commits",
+                        sumIncrease(
+                                        billed,
+                                        row -> row.requestCount()
+                                                * row.operation().getUsdPerMillionRequests())
+                                / commitCount)
+                .put("simulator_overhead_p50_ms", findMaxOverhead(Counters.Overhead::p50Millis))
+                .put("simulator_overhead_p99_ms", findMaxOverhead(Counters.Overhead::p99Millis));
+    }
+
+    private double findMaxOverhead(ToDoubleFunction<Counters.Overhead> percentile) {
+        return end.stream()
+                .map(Counters::overhead)
+                .mapToDouble(percentile)
+                .max()
+                .orElse(Double.NaN);
+    }
+
+    private double sumIncrease(Predicate<Counters.Row> filter, ToDoubleFunction<Counters.Row> value) {
+        return end.isEmpty() ? Double.NaN : sumRows(end, filter, value) - sumRows(start, filter, value);
+    }
+
+    private static double sumRows(
+            List<Counters> counters, Predicate<Counters.Row> filter, ToDoubleFunction<Counters.Row> value) {
+        return counters.stream()
+                .flatMap(simulator -> simulator.requests().stream())
+                .filter(filter)
+                .mapToDouble(value)
+                .sum();
+    }
+
+    private static List<Counters> readCounters(List<SimulatorControl> simulators) {
+        return simulators.stream().map(SimulatorControl::getCounters).toList();
+    }
+}

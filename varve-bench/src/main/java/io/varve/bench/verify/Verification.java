@@ -1,0 +1,89 @@
+package io.varve.bench.verify;
+
+import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.LoggedOperation;
+import io.varve.bench.load.LoggedOperation.Result;
+import io.varve.bench.load.OperationLog;
+import io.varve.bench.report.Report;
+import io.varve.client.VarveClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Compares every database with the replies that the workers got, those of the warm-up included. */
+public final class Verification {
+    private static final int THREAD_COUNT = 64;
+    private static final int MAX_MESSAGE_COUNT = 20;
+
+    private final Queue<String> messages = new ConcurrentLinkedQueue<>();
+    private final AtomicLong violationCount = new AtomicLong();
+    final LongAdder versionCount = new LongAdder();
+    final LongAdder sampledBlockCount = new LongAdder();
+    final LongAdder storedBytes = new LongAdder();
+    final LongAdder nominalBytes = new LongAdder();
+
+    private Verification() {}
+
+    public static Verification verifyDatabases(VarveClient reader, LoadSpec spec, List<OperationLog> logs) {
+        Verification verification = new Verification();
+        List<List<LoggedOperation>> commits = Stream.<List<LoggedOperation>>generate(ArrayList::new)
+                .limit(spec.traffic().databaseCount())
+                .toList();
+        for (OperationLog log : logs) {
+            for (LoggedOperation operation : log) {
+                if (operation.isCommit()) {
+                    commits.get(operation.getDatabaseIndex()).add(operation);
+                } else if (operation.getResult() == Result.INCORRECT) {
+                    verification.addViolation(
+                            spec.getDatabaseName(operation.getDatabaseIndex()),
+                            "a " + operation.getKind() + " contradicted an earlier reply");
+                }
+            }
+        }
+        ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+        try {
+            IntStream.range(0, commits.size())
+                    .mapToObj(index -> CompletableFuture.runAsync(
+                            () -> new DatabaseVerifier(verification, spec.getDatabaseName(index), commits.get(index))
+                                    .verifyDatabase(reader),
+                            executor))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } finally {
+            executor.shutdownNow();
+        }
+        return verification;
+    }
+
+    /** Describes the first few violations. */
+    public List<String> getMessages() {
+        return List.copyOf(messages);
+    }
+
+    /** Returns the measured compressed size of the live blocks, divided by the size that the workload specifies. */
+    public double getStoredToNominalRatio() {
+        return storedBytes.doubleValue() / nominalBytes.doubleValue();
+    }
+
+    public Report toReport() {
+        return new Report()
+                .put("violation_count", violationCount.get())
+                .put("verified_version_count", versionCount.sum())
+                .put("sampled_block_count", sampledBlockCount.sum())
+                .put("stored_to_nominal_size_ratio", getStoredToNominalRatio());
+    }
+
+    void addViolation(String database, String message) {
+        if (violationCount.incrementAndGet() <= MAX_MESSAGE_COUNT) {
+            messages.add("Database " + database + ": " + message);
+        }
+    }
+}
