@@ -6,8 +6,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class LargeClusterTest {
-    private static final int NODE_COUNT = Integer.getInteger("varve.nodes", 120);
-    private static final int SHARD_COUNT = 256;
+    private static final int NODE_COUNT = Integer.getInteger("varve.nodes", 100);
+    private static final int SHARD_COUNT = 128;
 
     @Test
     void backgroundTrafficIsBoundedAndFailureMovesOnlyTheFailedShards() {

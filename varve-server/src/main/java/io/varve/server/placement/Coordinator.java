@@ -38,7 +38,9 @@ public final class Coordinator {
     private static final long TICK_MILLIS = 50;
     /** Changes within this interval share one gossip message and one placement computation. */
     private static final long BATCH_MILLIS = 2;
-    /** Members that start together should find each other before any of them claims or moves a shard. */
+    /** Members that start together should find each other before any of them claims a shard. */
+    private static final long JOIN_DELAY_MILLIS = 350;
+    /** Shards move only after the members have been unchanged for this long. */
     private static final long SETTLE_MILLIS = 200;
     /** Bounds the wait for a stable view, which a large cluster may never have. */
     private static final long MAX_SETTLE_MILLIS = 5000;
@@ -65,6 +67,7 @@ public final class Coordinator {
     private volatile Supplier<ClusterDescriptor> status = ClusterDescriptor::getDefaultInstance;
     private Phase phase = Phase.JOINING;
     private long placementVersion = -1;
+    private long discoveryEndMillis;
     private long lastSettledMillis;
     private boolean isUpdateScheduled;
 
@@ -170,7 +173,10 @@ public final class Coordinator {
 
     private boolean checkSettled() {
         long nowMillis = loop.getUptimeMillis();
-        boolean isSettled = membership.isDiscoveryComplete()
+        if (!membership.isDiscoveryComplete()) {
+            discoveryEndMillis = nowMillis;
+        }
+        boolean isSettled = nowMillis - discoveryEndMillis >= JOIN_DELAY_MILLIS
                 && (view.getStableMillis() >= SETTLE_MILLIS || nowMillis - lastSettledMillis >= MAX_SETTLE_MILLIS);
         if (isSettled) {
             lastSettledMillis = nowMillis;
