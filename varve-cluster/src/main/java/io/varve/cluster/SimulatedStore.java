@@ -6,10 +6,15 @@ import java.net.URI;
 public final class SimulatedStore {
     public static final String SECRET_ACCESS_KEY = "unchecked";
 
-    private static final String URI_PREFIX =
-            "s3://varve-simulator?region=us-east-1&endpoint=http://" + Ports.HOST + ":";
+    private static final String URI_PREFIX = "s3://varve-simulator?endpoint=http://" + Ports.HOST + ":";
 
     private SimulatedStore() {}
+
+    /** Makes this process sign its S3 requests with placeholder credentials. */
+    public static void setProcessCredentials() {
+        System.setProperty("aws.accessKeyId", "cli");
+        System.setProperty("aws.secretAccessKey", SECRET_ACCESS_KEY);
+    }
 
     static URI createUri(int port) {
         return URI.create(URI_PREFIX + port);

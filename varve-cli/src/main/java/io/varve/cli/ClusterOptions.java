@@ -1,0 +1,35 @@
+package io.varve.cli;
+
+import io.varve.client.VarveClient;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The options of commands that contact a cluster. */
+final class ClusterOptions {
+    private static final String DEFAULT_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
+
+    @Option(
+            names = "--endpoints",
+            paramLabel = "HOST:PORT,...",
+            defaultValue = "${env:VARVE_ENDPOINTS:-" + DEFAULT_ENDPOINTS + "}",
+            description = "Nodes of the cluster. Default: VARVE_ENDPOINTS, or the cluster that 'varve up' starts.")
+    private String endpoints = DEFAULT_ENDPOINTS;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "Limit for each request, including its re-sends. Default: 30s.")
+    private Duration timeout = Duration.ofSeconds(30);
+
+    String getEndpoints() {
+        return endpoints;
+    }
+
+    VarveClient.Builder newClientBuilder() {
+        return VarveClient.builder().timeout(timeout);
+    }
+
+    VarveClient openClient() {
+        return newClientBuilder().endpoints(endpoints).build();
+    }
+}

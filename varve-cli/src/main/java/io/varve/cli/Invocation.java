@@ -1,0 +1,73 @@
+package io.varve.cli;
+
+import com.google.common.io.CountingOutputStream;
+import io.varve.cli.output.OutputFormat;
+import io.varve.cli.output.TerminalText;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of one run of a command, and the state that decides how a failure or a signal ends it. */
+public final class Invocation {
+    private final CountingOutputStream stdout;
+    private final PrintWriter stderr;
+    private OutputFormat format = OutputFormat.TABLE;
+    private volatile boolean isInterruptible;
+    private volatile @Nullable SentMutation sentMutation;
+
+    Invocation(OutputStream stdout, OutputStream stderr) {
+        this.stdout = new CountingOutputStream(stdout);
+        this.stderr = new PrintWriter(stderr, true, StandardCharsets.UTF_8);
+    }
+
+    /** Prints progress or a diagnostic to stderr. */
+    public void printMessage(String message) {
+        stderr.println(TerminalText.escapeLines(message));
+    }
+
+    /** From now on, SIGINT and SIGTERM interrupt the command, which then cleans up and selects the exit code. */
+    public void enableInterrupts() {
+        isInterruptible = true;
+    }
+
+    boolean isInterruptible() {
+        return isInterruptible;
+    }
+
+    /** Must precede the first send. Any later failure without proof of no effect is an uncertain outcome (P3). */
+    void recordMutation(SentMutation mutation) {
+        sentMutation = mutation;
+        enableInterrupts();
+    }
+
+    @Nullable
+    SentMutation getSentMutation() {
+        return sentMutation;
+    }
+
+    /** Returns the exit code of a failure that has no classification. */
+    int getFailureExitCode() {
+        return sentMutation == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
+    }
+
+    OutputFormat getFormat() {
+        return format;
+    }
+
+    void setFormat(OutputFormat format) {
+        this.format = format;
+    }
+
+    OutputStream getStdout() {
+        return stdout;
+    }
+
+    boolean hasOutput() {
+        return stdout.getCount() > 0;
+    }
+
+    PrintWriter getStderr() {
+        return stderr;
+    }
+}

@@ -1,0 +1,54 @@
+package io.varve.cli;
+
+import io.varve.cli.output.Fields;
+import io.varve.client.CommitResult;
+import io.varve.client.RequestIdentity;
+import io.varve.client.VarveClient;
+import io.varve.protocol.RequestId;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The base of commands that send one mutation. */
+abstract class MutationCommand extends Subcommand {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            description = "An id from 'varve request-id'. Repeating the command with it returns the original result.")
+    private @Nullable RequestId suppliedRequestId;
+
+    /** Calls {@link #beginMutation}, sends the mutation and returns the result to print. */
+    abstract Fields runMutation(VarveClient client);
+
+    @Override
+    protected final void runCommand() throws IOException {
+        try (VarveClient client = cluster.openClient()) {
+            printResult(runMutation(client));
+        }
+    }
+
+    /** Returns the request id to send, and records it so that any later failure can print it. */
+    final RequestId beginMutation(VarveClient client, String database, @Nullable String idempotencyKey) {
+        if (suppliedRequestId == null && idempotencyKey == null) {
+            // No earlier process can have sent this request, so an unreachable cluster is a plain error (R11).
+            client.getClusterStatus();
+        }
+        RequestId requestId = suppliedRequestId == null ? RequestId.generate() : suppliedRequestId;
+        getInvocation()
+                .recordMutation(new SentMutation(
+                        cluster.getEndpoints(), database, new RequestIdentity(requestId, idempotencyKey)));
+        return requestId;
+    }
+
+    static Fields describeCommit(CommitResult commit) {
+        return new Fields()
+                .add("version", commit.version())
+                .add("replayed", commit.replayed())
+                .add("request_id", commit.requestId())
+                .add("commit_time", commit.commitTime());
+    }
+}

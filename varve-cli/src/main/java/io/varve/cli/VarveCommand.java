@@ -1,0 +1,131 @@
+package io.varve.cli;
+
+import io.varve.bench.BenchCommand;
+import io.varve.cli.demo.DemoCommand;
+import io.varve.cluster.SimulatedStore;
+import io.varve.protocol.RequestId;
+import io.varve.server.DurationConverter;
+import io.varve.server.NodeCommand;
+import io.varve.simulator.StoreSimulatorCommand;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** The entry point of {@code bin/varve}. */
+@Command(
+        name = "varve",
+        description = "A versioned database engine on an object store.",
+        mixinStandardHelpOptions = true,
+        synopsisSubcommandLabel = "COMMAND",
+        exitCodeListHeading = "Exit codes:%n",
+        exitCodeList = {
+            "0:Success, including a replayed one",
+            "1:Failed with no effect",
+            "2:Usage error",
+            "3:Version conflict, no effect",
+            "4:Uncertain outcome",
+            "5:The key or request id was already used for other content"
+        },
+        subcommands = {
+            DemoCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            DatabaseCommand.class,
+            CommitCommand.class,
+            BlocksCommand.class,
+            CatCommand.class,
+            HistoryCommand.class,
+            OutcomeCommand.class,
+            ResolveCommand.class,
+            RequestIdCommand.class,
+            NodeCommand.class,
+            StoreSimulatorCommand.class,
+            BenchCommand.class,
+            CommandLine.HelpCommand.class
+        })
+public final class VarveCommand {
+    private static final long INTERRUPT_TIMEOUT_SECONDS = 10;
+
+    private final Invocation invocation;
+
+    private VarveCommand(Invocation invocation) {
+        this.invocation = invocation;
+    }
+
+    public static void main(String[] arguments) {
+        // Unlike System.out, this stream reports a closed pipe or a full disk.
+        Invocation invocation = new Invocation(new FileOutputStream(FileDescriptor.out), System.err);
+        CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+        Thread mainThread = Thread.currentThread();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (invocation.isInterruptible()) {
+                mainThread.interrupt();
+                exitCode.completeOnTimeout(
+                        invocation.getFailureExitCode(), INTERRUPT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                Runtime.getRuntime().halt(exitCode.join());
+            }
+        }));
+        exitCode.complete(executeCommand(invocation, List.of(arguments)));
+        System.exit(exitCode.join());
+    }
+
+    /** Runs one command line and returns its exit code. */
+    static int executeCommand(Invocation invocation, List<String> arguments) {
+        ErrorReporter reporter = new ErrorReporter(invocation);
+        try {
+            CommandLine commandLine = new CommandLine(new VarveCommand(invocation))
+                    // A key or a message may start with "@".
+                    .setExpandAtFiles(false)
+                    .setCaseInsensitiveEnumValuesAllowed(true)
+                    .registerConverter(Duration.class, new DurationConverter())
+                    .registerConverter(RequestId.class, Arguments.createConverter(RequestId::parse))
+                    .setExecutionStrategy(VarveCommand::executeParsed)
+                    .setOut(new PrintWriter(invocation.getStdout(), true, StandardCharsets.UTF_8))
+                    .setErr(invocation.getStderr())
+                    .setParameterExceptionHandler((error, unused) -> reporter.reportUsageError(error))
+                    .setExecutionExceptionHandler((error, command, parseResult) -> reporter.reportError(error));
+            commandLine
+                    .getCommandSpec()
+                    .version("varve " + VarveCommand.class.getPackage().getImplementationVersion());
+            addHelpOptions(commandLine);
+            return commandLine.execute(Arguments.normalizeArguments(commandLine, arguments));
+        } catch (RuntimeException | Error e) {
+            // The JVM would exit with 1, which claims that a mutation had no effect.
+            return reporter.reportError(e);
+        }
+    }
+
+    Invocation getInvocation() {
+        return invocation;
+    }
+
+    private static int executeParsed(CommandLine.ParseResult parseResult) {
+        for (CommandLine command : parseResult.asCommandLineList()) {
+            Object storeUri = command.getParseResult().<Object>matchedOptionValue("--store", "");
+            if (SimulatedStore.isSimulatorUri(storeUri.toString())) {
+                SimulatedStore.setProcessCredentials();
+            }
+        }
+        return new CommandLine.RunLast().execute(parseResult);
+    }
+
+    private static void addHelpOptions(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .description("Shows this help.")
+                            .build());
+        }
+        command.getSubcommands().values().forEach(VarveCommand::addHelpOptions);
+    }
+}

@@ -1,0 +1,43 @@
+package io.varve.cli.output;
+
+import com.google.common.collect.Iterables;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The named values of a result or of one of its rows, in output order. */
+public final class Fields {
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+    private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
+
+    record Rows(Iterable<Fields> rows) {}
+
+    /** Numbers, booleans, lists and null keep their types in JSON. Any other value becomes a string. */
+    public Fields add(String name, @Nullable Object value) {
+        values.put(name, value);
+        return this;
+    }
+
+    /** Adds a table. {@code items} is iterated during the output, so it need not fit in memory. */
+    public <T> Fields addRows(String name, Iterable<T> items, Function<T, Fields> rowMapper) {
+        return add(name, new Rows(Iterables.transform(items, rowMapper::apply)));
+    }
+
+    Map<String, @Nullable Object> getValues() {
+        return values;
+    }
+
+    static String formatScalar(Object value) {
+        if (value instanceof Enum<?> constant) {
+            return constant.name().toLowerCase(Locale.ROOT);
+        }
+        return value instanceof Instant time ? TIME_FORMAT.format(time) : value.toString();
+    }
+}
