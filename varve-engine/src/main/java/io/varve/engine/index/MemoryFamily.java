@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryFamily {
     /** The approximate size of the array elements for one key. */
-    static final int BYTES_PER_KEY = 40;
+    private static final long BYTES_PER_KEY = 40;
 
     private static final int INITIAL_CAPACITY = 8;
 
-    private final Arena arena;
+    private final Arena arena = new Arena();
     private final IndexEntry match = new IndexEntry();
     private final KeyOrder order = new KeyOrder(this);
 
@@ -28,25 +28,20 @@ final class MemoryFamily {
 
     private int keyCount;
 
-    MemoryFamily(Arena arena) {
-        this.arena = arena;
-    }
-
-    /** Makes the record at {@code address} the latest for its key, and returns whether the key is new. */
-    boolean putRecord(IndexEntry record, long address) {
+    /** Makes a copy of {@code record}, which was decoded at {@code offset}, the latest for its key. */
+    void putRecord(IndexEntry record, int offset) {
+        long address = arena.appendRecord(record.buffer, offset, record.position - offset);
         if (2 * keyCount == slots.length) {
             doubleCapacity();
         }
         long hash = record.hashKey();
         int slotIndex = findSlot(record.keyBytes, record.keyOffset, record.keyLength, (int) hash);
-        boolean isNew = slots[slotIndex] == 0;
-        if (isNew) {
+        if (slots[slotIndex] == 0) {
             groupHashes[keyCount] = hashGroup(record.keyBytes, record.keyOffset, record.keyLength);
             keyCount++;
             slots[slotIndex] = (hash << Integer.SIZE) | keyCount;
         }
         addresses[(int) slots[slotIndex] - 1] = address;
-        return isNew;
     }
 
     /** Returns the entry for {@code key}, which is valid until the next call of this object. */
@@ -57,6 +52,10 @@ final class MemoryFamily {
 
     KeyOrder getOrder() {
         return order;
+    }
+
+    long getSizeBytes() {
+        return arena.getSize() + keyCount * BYTES_PER_KEY;
     }
 
     int getKeyCount() {

@@ -9,39 +9,33 @@ import java.util.Map;
 
 /** The records applied since a freeze. It holds no object per entry, so the garbage collector has little to trace. */
 final class MemoryTable {
-    private final Arena arena = new Arena();
     private final Map<Family, MemoryFamily> families = new EnumMap<>(Family.class);
-    private final IndexEntry record = new IndexEntry();
-    private long keyCount;
+    private long sizeBytes;
 
     MemoryTable() {
-        Family.ALL.forEach(family -> families.put(family, new MemoryFamily(arena)));
+        Family.ALL.forEach(family -> families.put(family, new MemoryFamily()));
     }
 
     /** Applies all of {@code records}, or none if they are malformed. */
     void applyRecords(ByteString records) {
-        if (records.isEmpty()) {
-            return;
-        }
-        long address = arena.appendRecords(records);
-        byte[] chunk = arena.getChunk(address);
-        int start = (int) address;
-        int end = start + records.size();
-        for (int offset = start; offset < end; offset = record.position) {
-            Family family = Family.fromCode(chunk[offset]);
-            record.decodeRecord(chunk, offset + 1);
+        byte[] bytes = records.toByteArray();
+        IndexEntry record = new IndexEntry();
+        for (int offset = 0; offset < bytes.length; offset = record.position) {
+            Family family = Family.fromCode(bytes[offset]);
+            record.decodeRecord(bytes, offset + 1);
             IndexEntry.checkLengths(family, record.keyLength, record.valueLength);
             checkArgument(
-                    record.position <= end,
+                    record.position <= bytes.length,
                     "Index record at offset %s of %s bytes is truncated",
-                    offset - start,
-                    records.size());
+                    offset,
+                    bytes.length);
         }
-        for (int offset = start; offset < end; offset = record.position) {
-            record.decodeRecord(chunk, offset + 1);
-            if (getFamily(Family.fromCode(chunk[offset])).putRecord(record, address + (offset + 1 - start))) {
-                keyCount++;
-            }
+        for (int offset = 0; offset < bytes.length; offset = record.position) {
+            MemoryFamily family = getFamily(Family.fromCode(bytes[offset]));
+            record.decodeRecord(bytes, offset + 1);
+            sizeBytes -= family.getSizeBytes();
+            family.putRecord(record, offset + 1);
+            sizeBytes += family.getSizeBytes();
         }
     }
 
@@ -50,6 +44,6 @@ final class MemoryTable {
     }
 
     long getSizeBytes() {
-        return arena.getSize() + keyCount * MemoryFamily.BYTES_PER_KEY;
+        return sizeBytes;
     }
 }
