@@ -18,10 +18,6 @@
       <groupId>io.varve</groupId>
       <artifactId>varve-protocol</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
   </dependencies>
 
   <build>
