@@ -25,7 +25,10 @@ import java.util.function.Function;
 /** Answers validated shard requests: locally, through the leader or from the store. Thread-safe. */
 public final class RequestRouter {
     private static final int MAX_UPLOAD_COUNT = 3;
-    private static final long READ_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    /** A client may have waited for the leader already before it sent the read to this node. */
+    private static final long REMOTE_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A local leader reads the same store, so a hedge helps only while its writes or its takeover stall. */
+    private static final long LOCAL_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final List<ShardRoute> routes;
     private final Environment environment;
@@ -105,11 +108,12 @@ public final class RequestRouter {
     }
 
     private CompletableFuture<Response> sendRead(ShardRoute route, Request request) {
+        Destination destination = route.getDestination();
         return new HedgedRead(route.getShard(), request)
                 .awaitResponse(
-                        leaderCaller.sendAttempt(route, route.getDestination(), request),
+                        leaderCaller.sendAttempt(route, destination, request),
                         eventLoop,
-                        READ_HEDGE_DELAY_NANOS);
+                        destination.isLocal() ? LOCAL_HEDGE_DELAY_NANOS : REMOTE_HEDGE_DELAY_NANOS);
     }
 
     private CompletableFuture<Response> compressAndSend(ShardRoute route, Request request) {
