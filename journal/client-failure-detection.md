@@ -26,3 +26,18 @@ therefore wakes with its timeout almost unspent and suspects no node, without a 
 - A replayed answer to a re-send could overtake the original answer, so a first run of a job could report `replayed`.
   A replay now waits up to 50 ms for pending attempts, and no mutation is sent before some node has answered, because a
   new JVM's first connection can take longer than the suspicion threshold.
+
+## With real processes
+
+Three nodes on the `s3` profile, 500 commits/s and 100 latest-version reads/s on one database, on an oversubscribed
+machine (load average 44 on 32 cores). No call failed, and 17,500 commits made 17,500 versions.
+
+| Signal to the leader | Slowest commit, ms | Slowest read, ms |
+|---|---|---|
+| None (two runs) | 96, 85 | 96, 83 |
+| SIGTERM | 218 | 193 |
+| SIGKILL (first, second) | 573, 280 | 565, 251 |
+| SIGSTOP (first, second) | 693, 695 | 505, 567 |
+
+After SIGSTOP two waits add up for a read: the client's 200 ms, then the forwarding node's 150 ms before it reads the
+store. The first SIGKILL was also the cluster's first failure; its extra time was not investigated.
