@@ -24,6 +24,7 @@
     <module>varve-server</module>
     <module>varve-cluster</module>
     <module>varve-bench</module>
+    <module>varve-verify</module>
     <module>varve-cli</module>
   </modules>
 
@@ -172,6 +173,11 @@
       <dependency>
         <groupId>io.varve</groupId>
         <artifactId>varve-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-verify</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
