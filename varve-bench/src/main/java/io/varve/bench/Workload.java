@@ -15,7 +15,7 @@ abstract class Workload extends ReportCommand {
 
     /** Small machines get fewer workers, because every JVM needs CPU time to warm up. */
     int getDefaultWorkerCount() {
-        return Math.max(2, Math.min(8, CORE_COUNT / 4));
+        return Math.max(2, CORE_COUNT / 8);
     }
 
     Duration getDefaultDuration() {

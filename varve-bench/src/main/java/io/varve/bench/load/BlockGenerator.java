@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.protocol.BlockCodec;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,11 +14,16 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Makes unique blocks of binary event rows that compress about 2:1, to a given stored size. A block is a unique header
+ * Makes unique blocks of trace spans that compress about 2:1, to a given stored size. A block is a unique header
  * and a random slice of a corpus, so making one costs a copy. Instances are thread-safe.
  */
 final class BlockGenerator {
-    private static final int ROW_BYTES = 48;
+    /** A trace id, a request id, a span id and a parent span id. */
+    private static final int ID_BYTES = 48;
+
+    private static final byte[] ATTRIBUTES =
+            "service=checkout region=eu-west-1 method=POST route=/v2/orders".getBytes(StandardCharsets.UTF_8);
+    private static final int ROW_BYTES = ID_BYTES + ATTRIBUTES.length + 2 * Long.BYTES;
     private static final int HEADER_BYTES = 12;
     private static final int CALIBRATION_BYTES = 256 << 10;
 
@@ -65,18 +70,14 @@ final class BlockGenerator {
     }
 
     private static byte[] createCorpus(int length, RandomGenerator random) {
-        ByteBuffer rows = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-        long timeMicros = random.nextLong(1L << 50);
-        while (rows.remaining() >= ROW_BYTES) {
-            timeMicros += (long) (random.nextExponential() * 5000);
-            long traceId = random.nextLong();
-            long userId = (long) Math.pow(1e6, random.nextDouble());
-            long amountCents = (long) Math.exp(7 + random.nextGaussian());
-            long durationMicros = (long) (random.nextExponential() * 20_000);
-            int eventType = (int) (random.nextExponential() * 3);
-            int status = random.nextInt(50) == 0 ? 500 : 200;
-            rows.putLong(timeMicros).putLong(traceId).putLong(userId).putLong(amountCents);
-            rows.putLong(durationMicros).putInt(eventType).putInt(status);
+        ByteBuffer rows = ByteBuffer.allocate(length);
+        long startNanos = random.nextLong(1L << 60);
+        byte[] ids = new byte[ID_BYTES];
+        for (int offset = 0; offset + ROW_BYTES <= length; offset += ROW_BYTES) {
+            startNanos += (long) (random.nextExponential() * 1e7);
+            long endNanos = startNanos + (long) (random.nextExponential() * 2e7);
+            random.nextBytes(ids);
+            rows.position(offset).put(ids).put(ATTRIBUTES).putLong(startNanos).putLong(endNanos);
         }
         return rows.array();
     }

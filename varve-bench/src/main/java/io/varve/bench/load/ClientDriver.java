@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests through the public client, with its default settings. */
+/** Sends requests through the public client, with its default timeouts and limits. */
 public final class ClientDriver implements Driver {
     private final VarveClient client;
     private final Database[] databases;
@@ -48,7 +48,11 @@ public final class ClientDriver implements Driver {
 
     public static void main(String[] arguments) throws IOException {
         Worker.runProcess((endpoints, spec) -> {
-            VarveClient client = VarveClient.connect(endpoints);
+            // The callbacks only write a log record, so they need no thread of their own.
+            VarveClient client = VarveClient.builder()
+                    .endpoints(endpoints)
+                    .callbackExecutor(Runnable::run)
+                    .build();
             client.getClusterStatus();
             return new ClientDriver(client, spec);
         });

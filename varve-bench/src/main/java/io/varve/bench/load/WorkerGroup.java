@@ -103,6 +103,7 @@ public final class WorkerGroup implements AutoCloseable {
                 "-Xms" + heapMib + "m",
                 "-Xmx" + heapMib + "m",
                 "-XX:+AlwaysPreTouch",
+                "-XX:+UseG1GC",
                 "-XX:ActiveProcessorCount=" + processorCount);
     }
 }

@@ -40,8 +40,8 @@ public final class BenchOptions {
             names = "--warmup",
             scope = INHERIT,
             paramLabel = "TIME",
-            description = "Unmeasured load before it. Default: 15s.")
-    Duration warmUp = Duration.ofSeconds(15);
+            description = "Unmeasured load before it. Default: 30s.")
+    Duration warmUp = Duration.ofSeconds(30);
 
     @Option(names = "--rate", scope = INHERIT, paramLabel = "N", description = "Commits a second to offer.")
     @Nullable
