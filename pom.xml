@@ -252,6 +252,13 @@
   </build>
 
   <profiles>
+    <!-- Outside the default build, so that only varve bench with a peer downloads one. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
     <!-- The formatter check, Error Prone and NullAway run unless -Dquick is given. -->
     <profile>
       <id>static-checks</id>

@@ -1,5 +1,7 @@
 package io.varve.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.varve.bench.load.BlockSizes;
 import io.varve.bench.load.Traffic;
 import io.varve.bench.report.Report;
@@ -20,9 +22,16 @@ final class PeakWorkload extends Workload {
     private static final String IS_SUSTAINED = "sustained";
 
     @Override
+    int getDefaultWorkerCount() {
+        return Math.max(2, CORE_COUNT / 4);
+    }
+
+    @Override
     Report createReport(BenchOptions options) throws IOException {
         Traffic traffic = options.overrideTraffic(
                 Traffic.ofAppends(FIRST_RATE_PER_CORE * CORE_COUNT, 120_000, BlockSizes.ofFixed(1 << 10)));
+        checkArgument(
+                options.hasSimulator(), "peak compares commits with store writes, so --endpoints needs --simulator");
         if (!options.hasRate()) {
             options.checkRepeatable("--rate");
         }

@@ -52,6 +52,8 @@ public final class Worker {
         Report report = driver.finishRun(log);
         log.writeFile(Path.of(assignment.logFile()));
         System.out.println(report.toJson());
+        // The parent may not have read this process's CPU time yet.
+        input.readLine();
         System.exit(0);
     }
 }

@@ -152,6 +152,10 @@ public final class BenchOptions {
         return blockSize != null;
     }
 
+    public boolean hasSimulator() {
+        return endpoints == null || !simulators.isEmpty();
+    }
+
     public boolean hasEndpoints() {
         return endpoints != null;
     }
