@@ -7,9 +7,8 @@ import io.varve.cluster.JavaCommand;
 import io.varve.cluster.JavaProcess;
 import io.varve.cluster.PidFile;
 import io.varve.cluster.Polling;
+import io.varve.cluster.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,8 +34,8 @@ class LocalClusterCommandsTest {
     }
 
     @Test
-    void detachedClusterKeepsDataAcrossDownAndUp() throws IOException {
-        int port = findBasePort();
+    void detachedClusterKeepsDataAcrossDownAndUp() {
+        int port = allocateBasePort();
         List<String> options = List.of("--endpoints=127.0.0.1:" + port, "--output=json");
         try {
             startDetached(port);
@@ -62,8 +61,8 @@ class LocalClusterCommandsTest {
     }
 
     @Test
-    void childrenExitWhenParentIsKilled() throws IOException {
-        try (JavaProcess parent = createUpCommand(findBasePort()).piped().start()) {
+    void childrenExitWhenParentIsKilled() {
+        try (JavaProcess parent = createUpCommand(allocateBasePort()).piped().start()) {
             assertThat(parent.readLine()).as(parent::readLogTail).startsWith("endpoints:");
             assertThat(PidFile.findRunning(directory)).hasSize(2);
 
@@ -115,15 +114,8 @@ class LocalClusterCommandsTest {
                 "up", "--nodes=1", "--shards=2", "--store-profile=none", "--dir=" + directory, "--base-port=" + port);
     }
 
-    /** Returns a free port whose predecessor, which the simulator uses, is free too. */
-    private static int findBasePort() throws IOException {
-        try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            try {
-                new ServerSocket(node.getLocalPort() - 1, 1, InetAddress.getLoopbackAddress()).close();
-                return node.getLocalPort();
-            } catch (IOException e) {
-                return findBasePort();
-            }
-        }
+    /** The simulator uses the port below the base port. */
+    private static int allocateBasePort() {
+        return Ports.allocatePorts(2) + 1;
     }
 }

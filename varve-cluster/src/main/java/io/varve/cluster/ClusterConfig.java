@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The settings of a {@link LocalCluster}. The default is 3 nodes on ephemeral ports and an in-memory simulator. */
+/** The settings of a {@link LocalCluster}. The default is 3 nodes on free ports and an in-memory simulator. */
 public final class ClusterConfig {
     private static final int MAX_NODE_COUNT = 64;
 

@@ -234,7 +234,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private static int selectPort(ClusterConfig config, int offset) {
-        return config.basePort == null ? Ports.allocateEphemeralPort() : Ports.checkAvailable(config.basePort + offset);
+        return config.basePort == null ? Ports.allocatePorts(1) : Ports.checkAvailable(config.basePort + offset);
     }
 
     private static Path createDirectory(Path directory) {

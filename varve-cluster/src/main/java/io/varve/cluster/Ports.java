@@ -7,30 +7,45 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** Selects and probes loopback ports. */
-final class Ports {
+public final class Ports {
     static final String HOST = "127.0.0.1";
 
-    // A port is unbound while its process starts or is down, so the kernel may offer it again.
+    // Below the kernel's ephemeral range, where any new socket could take a port while its server starts or is down.
+    private static final int MIN_PORT = 20_000;
+    private static final int MAX_PORT = 32_767;
+    private static final int MAX_ATTEMPTS = 100;
     private static final BitSet ALLOCATED_PORTS = new BitSet();
 
     private Ports() {}
 
-    static synchronized int allocateEphemeralPort() {
-        int port;
-        do {
-            port = checkAvailable(0);
-        } while (ALLOCATED_PORTS.get(port));
-        ALLOCATED_PORTS.set(port);
-        return port;
+    /** Returns the first of {@code count} consecutive free ports. This process gets each port only once. */
+    public static synchronized int allocatePorts(int count) {
+        UncheckedIOException lastFailure = null;
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            int firstPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - count);
+            if (ALLOCATED_PORTS.get(firstPort, firstPort + count).isEmpty()) {
+                try {
+                    IntStream.range(firstPort, firstPort + count).forEach(Ports::checkAvailable);
+                    ALLOCATED_PORTS.set(firstPort, firstPort + count);
+                    return firstPort;
+                } catch (UncheckedIOException e) {
+                    lastFailure = e;
+                }
+            }
+        }
+        throw new IllegalStateException(
+                "Found no %d free ports between %d and %d".formatted(count, MIN_PORT, MAX_PORT), lastFailure);
     }
 
-    /** Binds and releases {@code port}, and returns the port that was bound. */
+    /** Binds and releases {@code port}, and returns it. */
     static int checkAvailable(int port) {
         try (ServerSocket socket = new ServerSocket()) {
             socket.bind(new InetSocketAddress(InetAddresses.forString(HOST), port));
-            return socket.getLocalPort();
+            return port;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot listen on " + formatAddress(port) + ": " + e.getMessage(), e);
         }
