@@ -47,6 +47,7 @@ import picocli.CommandLine.Model.OptionSpec;
             OutcomeCommand.class,
             ResolveCommand.class,
             RequestIdCommand.class,
+            FsckCommand.class,
             NodeCommand.class,
             StoreSimulatorCommand.class,
             BenchCommand.class,

@@ -6,7 +6,8 @@ import io.varve.protocol.v1.Response;
 import java.util.List;
 
 /** The cluster as the node {@code responderId} sees it. {@code shards} is in shard order. */
-public record ClusterStatus(String clusterId, String responderId, List<NodeInfo> nodes, List<ShardInfo> shards) {
+public record ClusterStatus(
+        String clusterId, String responderId, List<NodeInfo> nodes, List<ShardInfo> shards, String storeUri) {
     /** A live node. */
     public record NodeInfo(String id, String address, String httpAddress, long pid) {}
 
@@ -34,6 +35,7 @@ public record ClusterStatus(String clusterId, String responderId, List<NodeInfo>
                                 shard.getLeaderAddress(),
                                 shard.getEpoch(),
                                 shard.getStandbyAddress()))
-                        .toList());
+                        .toList(),
+                cluster.getStoreUri());
     }
 }

@@ -40,10 +40,12 @@ public final class Node implements RequestHandler {
     private final Coordinator coordinator;
     private final RequestRouter router;
     private final int shardCount;
+    private final String storeUri;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
     private Node(NodeRuntime runtime, NodeOptions options, ClusterIdentity identity) {
         shardCount = identity.shardCount();
+        storeUri = options.storeUri();
         int requestedCount = options.shardCount().orElse(shardCount);
         checkArgument(
                 requestedCount == shardCount,
@@ -113,7 +115,7 @@ public final class Node implements RequestHandler {
 
     /** Returns this node's view of the cluster, from memory. */
     public ClusterDescriptor getStatus() {
-        return coordinator.getStatus();
+        return coordinator.getStatus().toBuilder().setStoreUri(storeUri).build();
     }
 
     @Override

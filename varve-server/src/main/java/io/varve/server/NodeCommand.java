@@ -115,6 +115,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     private NodeOptions buildOptions() {
         NodeOptions.Builder options = NodeOptions.builder()
+                .storeUri(storeUri)
                 .failureTimeout(failureTimeout)
                 .engineOptions(EngineOptions.DEFAULT
                         .withLedgerRetention(ledgerRetention)

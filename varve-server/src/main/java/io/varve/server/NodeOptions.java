@@ -13,6 +13,7 @@ import java.util.OptionalInt;
  * @param shardCount the shard count that the store must have. If empty, any count is accepted
  * @param pendingRequestBytes the memory limit for requests that are being uploaded, held or forwarded
  * @param failureTimeout how long a leader may leave a probe unanswered before its standby takes over
+ * @param storeUri the URI that the cluster status reports, or an empty string
  */
 public record NodeOptions(
         OptionalInt shardCount,
@@ -20,7 +21,8 @@ public record NodeOptions(
         long indexCacheBytes,
         long blockCacheBytes,
         long pendingRequestBytes,
-        Duration failureTimeout) {
+        Duration failureTimeout,
+        String storeUri) {
     public static final int DEFAULT_SHARD_COUNT = 32;
     public static final NodeOptions DEFAULT = builder().build();
 
@@ -53,7 +55,15 @@ public record NodeOptions(
         private long pendingRequestBytes = indexCacheBytes;
         private Duration failureTimeout = Duration.ofMillis(400);
 
+        private String storeUri = "";
+
         private Builder() {}
+
+        public Builder storeUri(String uri) {
+            // A third-party adapter may take credentials as user information.
+            storeUri = uri.replaceFirst("^([^/]*//)[^/]*@", "$1");
+            return this;
+        }
 
         public Builder shardCount(int count) {
             shardCount = OptionalInt.of(count);
@@ -87,7 +97,13 @@ public record NodeOptions(
 
         public NodeOptions build() {
             return new NodeOptions(
-                    shardCount, engineOptions, indexCacheBytes, blockCacheBytes, pendingRequestBytes, failureTimeout);
+                    shardCount,
+                    engineOptions,
+                    indexCacheBytes,
+                    blockCacheBytes,
+                    pendingRequestBytes,
+                    failureTimeout,
+                    storeUri);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.engine.block;
 
+import com.google.protobuf.ByteString;
 import io.varve.engine.format.ObjectEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -46,6 +47,11 @@ public final class BlockRegistry {
                 batch,
                 Keys.encode(name),
                 ObjectEntry.newBuilder().addAllBlockSizes(blockSizes).build());
+    }
+
+    /** Returns the number of referenced blocks in a value of {@link Family#OBJECTS}. */
+    public static int countBlocks(ByteString value) {
+        return OBJECTS.parseValue(value).getBlockSizesCount();
     }
 
     public static boolean isRegistered(IndexView view, String name) {

@@ -8,6 +8,14 @@ public record EpochId(long number, long suffix) {
     /** The epoch of a shard that has never had a leader. */
     public static final EpochId INITIAL = new EpochId(0, 0);
 
+    /** The inverse of {@link #toString}. */
+    public static EpochId parse(String text) {
+        int separatorIndex = text.indexOf('-');
+        return new EpochId(
+                Long.parseLong(text.substring(0, separatorIndex)),
+                HexFormat.fromHexDigitsToLong(text.substring(separatorIndex + 1)));
+    }
+
     static EpochId fromMessage(StoredEpoch message) {
         return new EpochId(message.getNumber(), message.getSuffix());
     }

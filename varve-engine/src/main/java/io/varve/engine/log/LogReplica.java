@@ -6,7 +6,10 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexCache;
+import io.varve.engine.index.IndexView;
 import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A prefix of a shard's chain: a root and the entries after its checkpoint. Confined to the shard's event loop. */
@@ -89,6 +93,19 @@ public final class LogReplica {
             }
         }
         return current;
+    }
+
+    /** Reads the state at {@link #getEnd}, or a later state if a checkpoint has replaced an index file. */
+    public <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
+        long revision = getRoot().revision();
+        return getIndex()
+                .read(reader)
+                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
+                        ? catchUp()
+                                .thenCompose(ignored -> getRoot().revision() > revision
+                                        ? readState(reader)
+                                        : CompletableFuture.failedFuture(error))
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** Returns the state at {@link #getEnd} for a leader to modify. */

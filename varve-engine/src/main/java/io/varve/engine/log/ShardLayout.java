@@ -16,6 +16,8 @@ public final class ShardLayout {
     private static final Pattern SLOT_NAME = Pattern.compile("log/" + EPOCH + "/(\\d{1,15})/(\\d{1,3})");
     private static final Pattern INDEX_NAME = Pattern.compile(INDEX_DIRECTORY + EPOCH + "/[^/]+");
 
+    private static final Pattern DATA_NAME = Pattern.compile("data/(\\d{1,18})/[^/]+");
+
     private ShardLayout() {}
 
     public static String getShardPrefix(int shard) {
@@ -56,6 +58,12 @@ public final class ShardLayout {
     public static Optional<EpochId> parseIndexEpoch(String name) {
         Matcher matcher = INDEX_NAME.matcher(name);
         return matcher.matches() ? Optional.of(parseEpoch(matcher)) : Optional.empty();
+    }
+
+    /** Returns the upload generation of the block object {@code name}, if it denotes one. */
+    public static Optional<Long> parseGeneration(String name) {
+        Matcher matcher = DATA_NAME.matcher(name);
+        return matcher.matches() ? Optional.of(Long.parseLong(matcher.group(1))) : Optional.empty();
     }
 
     private static EpochId parseEpoch(Matcher matcher) {

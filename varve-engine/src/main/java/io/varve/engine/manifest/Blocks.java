@@ -77,6 +77,11 @@ public final class Blocks {
         return value.array();
     }
 
+    /** Decodes a value of {@link Family#BLOCKS} or {@link Family#REMOVED_BLOCKS}. */
+    public static LocatedBlock decodeBlock(Family family, ByteString value) {
+        return family == Family.BLOCKS ? LIVE_BLOCKS.parseValue(value) : decodeRemovedBlock(value);
+    }
+
     static LocatedBlock decodeRemovedBlock(ByteString value) {
         return LIVE_BLOCKS.parseValue(value.substring(Long.BYTES));
     }

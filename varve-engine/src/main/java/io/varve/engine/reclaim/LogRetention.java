@@ -1,10 +1,12 @@
 package io.varve.engine.reclaim;
 
+import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.SealEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.EpochId;
 import io.varve.engine.log.LogPosition;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.state.Keys;
@@ -27,6 +29,12 @@ public final class LogRetention {
         for (LogPosition position : List.of(seal, seal.advanceBy(ShardLayout.SLOTS_PER_DIRECTORY / 2))) {
             SweepSchedule.addSweep(batch, ShardLayout.getSlotDirectory(position), shardTimeMillis);
         }
+    }
+
+    /** Returns the name of the seal that an entry of {@link Family#SEALS} records. */
+    public static String getSealName(byte[] key, ByteString value) {
+        return ShardLayout.getSlotName(new LogPosition(
+                EpochId.parse(Keys.decodeName(key, 0)), SEALS.parseValue(value).getSlot(), 0));
     }
 
     /** Queues the directory of {@code position} if that is its last slot. */

@@ -12,7 +12,6 @@ import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.Takeover;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.ShardCounter;
-import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Cancellable;
@@ -74,7 +73,9 @@ public final class Shard {
 
     /** Answers a validated read from the store alone. The answer includes every commit acknowledged before the call. */
     public CompletableFuture<Response> readFromStore(Request request) {
-        return callOnLoop(() -> replica.catchUp().thenCompose(ignored -> queryReplica(request)))
+        return callOnLoop(() -> replica.catchUp()
+                        .thenCompose(
+                                ignored -> replica.readState(view -> Operations.answerQuery(new Query(view), request))))
                 .exceptionally(Operations::describeError);
     }
 
@@ -154,22 +155,6 @@ public final class Shard {
             reply.complete(Failures.newResponse(
                     FailureCode.NOT_LEADER, "Node " + context.nodeId() + " does not lead shard " + log.shard()));
         }
-    }
-
-    private CompletableFuture<Response> queryReplica(Request request) {
-        long revision = replica.getRoot().revision();
-        return replica.getIndex()
-                .read(view -> Operations.answerQuery(new Query(view), request))
-                .exceptionallyCompose(error -> {
-                    if (!(Futures.unwrapCause(error) instanceof MissingObjectException)) {
-                        return CompletableFuture.failedFuture(error);
-                    }
-                    // A later checkpoint may have replaced the index file.
-                    return replica.catchUp()
-                            .thenCompose(ignored -> replica.getRoot().revision() > revision
-                                    ? queryReplica(request)
-                                    : CompletableFuture.failedFuture(error));
-                });
     }
 
     private CompletableFuture<Leadership> startTakeover(long suspectedEpoch) {

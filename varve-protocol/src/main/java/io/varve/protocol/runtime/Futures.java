@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Operations that {@link CompletableFuture} lacks. */
 public final class Futures {
@@ -32,5 +35,27 @@ public final class Futures {
                 target.completeExceptionally(unwrapCause(error));
             }
         });
+    }
+
+    /** Runs {@code step} on {@code executor} again and again, until its result is false or it fails. */
+    public static CompletableFuture<Void> repeatWhile(Supplier<CompletableFuture<Boolean>> step, Executor executor) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        runStep(step, executor, result);
+        return result;
+    }
+
+    private static void runStep(
+            Supplier<CompletableFuture<Boolean>> step, Executor executor, CompletableFuture<Void> result) {
+        CompletableFuture.supplyAsync(step, executor)
+                .thenCompose(Function.identity())
+                .whenComplete((hasMore, error) -> {
+                    if (error != null) {
+                        result.completeExceptionally(unwrapCause(error));
+                    } else if (hasMore) {
+                        runStep(step, executor, result);
+                    } else {
+                        result.complete(null);
+                    }
+                });
     }
 }

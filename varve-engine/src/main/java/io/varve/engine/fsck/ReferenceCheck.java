@@ -1,0 +1,202 @@
+package io.varve.engine.fsck;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.manifest.Blocks;
+import io.varve.engine.reclaim.LogRetention;
+import io.varve.engine.state.Keys;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.StoreClient;
+import io.varve.engine.store.Urgency;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.LocatedBlock;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Reads every index entry of a shard and every object that one refers to. A failed read is damage only if a state read
+ * afterwards still has the reference: otherwise a leader has reclaimed the object meanwhile.
+ */
+final class ReferenceCheck {
+    private static final int FOOTER_SUFFIX_BYTES = 16 << 10;
+
+    private final ShardScanner scanner;
+    private final StoreClient store;
+    private final ReportBuilder report;
+
+    /** The registered blocks minus the references to blocks. */
+    private long unreferencedBlockCount;
+
+    /** A block of the index entry {@code key}, with its current location. */
+    private record Reference(ByteString key, LocatedBlock block, boolean isRegistered) {}
+
+    ReferenceCheck(ShardScanner scanner, ReportBuilder report) {
+        this.scanner = scanner;
+        this.store = scanner.getStore();
+        this.report = report;
+    }
+
+    CompletableFuture<Void> checkFamilies() {
+        List<CompletableFuture<Void>> scans =
+                Arrays.stream(Family.values()).map(this::checkFamily).toList();
+        return Futures.collectResults(scans.stream().map(report::catchDamage).toList())
+                .thenRun(() -> {
+                    if (unreferencedBlockCount > 0
+                            && scanner.isSingleSnapshot()
+                            && scans.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+                        report.addFinding(
+                                FsckReport.Kind.ORPHAN,
+                                scanner.getKey(""),
+                                unreferencedBlockCount + " registered blocks have no reference");
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> checkFamily(Family family) {
+        return switch (family) {
+            case OBJECTS -> checkEntries(family, this::checkObject);
+            case SEALS -> checkEntries(family, this::checkSeal);
+            default ->
+                scanner.scanFamily(
+                        family,
+                        value -> value.size()
+                                + decodeBlocks(family, value).stream()
+                                        .mapToLong(block -> block.getLocation().getSize())
+                                        .sum(),
+                        entries -> checkBlocks(
+                                family,
+                                entries.stream()
+                                        .filter(entry -> !decodeBlocks(family, entry.value())
+                                                .isEmpty())
+                                        .map(ShardScanner.Entry::key)
+                                        .toList()));
+        };
+    }
+
+    private static List<LocatedBlock> decodeBlocks(Family family, ByteString value) {
+        return switch (family) {
+            case BLOCKS, REMOVED_BLOCKS -> List.of(Blocks.decodeBlock(family, value));
+            default -> List.of();
+        };
+    }
+
+    private CompletableFuture<Void> checkEntries(
+            Family family, Function<ShardScanner.Entry, CompletableFuture<Void>> check) {
+        return scanner.scanFamily(
+                family,
+                ByteString::size,
+                entries -> Futures.collectResults(entries.stream().map(check).toList()));
+    }
+
+    private CompletableFuture<?> checkBlocks(Family family, List<ByteString> keys) {
+        return scanner.readSnapshot(view -> {
+                    view.prefetch(keys.stream()
+                            .<Runnable>map(key -> () -> findReferences(view, family, key))
+                            .toList());
+                    return keys.stream()
+                            .flatMap(key -> findReferences(view, family, key).stream())
+                            .toList();
+                })
+                .thenCompose(references -> Futures.collectResults(references.stream()
+                        .map(reference -> checkBlock(family, reference))
+                        .toList()));
+    }
+
+    private static List<Reference> findReferences(IndexView view, Family family, ByteString key) {
+        ByteString value = view.get(family, key.toByteArray());
+        return value == null
+                ? List.of()
+                : decodeBlocks(family, value).stream()
+                        .map(block -> new Reference(
+                                key,
+                                block,
+                                BlockRegistry.isRegistered(
+                                        view, block.getLocation().getObject())))
+                        .toList();
+    }
+
+    private CompletableFuture<Void> checkBlock(Family family, Reference reference) {
+        unreferencedBlockCount--;
+        BlockLocation location = reference.block().getLocation();
+        String key = scanner.getKey(location.getObject());
+        if (!reference.isRegistered()) {
+            report.missingBlockCount++;
+            report.addDamage(new CorruptObjectException(
+                    key, "is not registered for the referenced block at offset " + location.getOffset()));
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> read = store.readRange(
+                        key, location.getOffset(), location.getSize(), location.getChecksum(), Urgency.BACKGROUND)
+                .thenAcceptAsync(
+                        data -> verifyContent(key, reference.block(), data),
+                        store.getEnvironment().getBackgroundExecutor())
+                .whenCompleteAsync(
+                        (ignored, error) -> report.blockCount += error == null ? 1 : 0, store.getEventLoop());
+        return confirmDamage(
+                read, view -> findReferences(view, family, reference.key()).contains(reference), damage -> {
+                    report.addDamage(damage);
+                    if (damage instanceof MissingObjectException) {
+                        report.missingBlockCount++;
+                    } else {
+                        report.corruptBlockCount++;
+                    }
+                });
+    }
+
+    private static void verifyContent(String key, LocatedBlock block, ByteString data) {
+        try {
+            BlockCodec.decompressBlock(BlockContent.newBuilder()
+                    .setBlock(block.getBlock())
+                    .setData(data)
+                    .build());
+        } catch (IllegalArgumentException e) {
+            throw new CorruptObjectException(key, "holds an invalid block: " + e.getMessage());
+        }
+    }
+
+    private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {
+        String name = Keys.decodeName(entry.key().toByteArray(), 0);
+        unreferencedBlockCount += BlockRegistry.countBlocks(entry.value());
+        return confirmDamage(
+                verifyFooter(scanner, name), view -> BlockRegistry.isRegistered(view, name), report::addDamage);
+    }
+
+    private CompletableFuture<Void> checkSeal(ShardScanner.Entry entry) {
+        return report.catchDamage(
+                verifyFooter(scanner, LogRetention.getSealName(entry.key().toByteArray(), entry.value())));
+    }
+
+    static CompletableFuture<Void> verifyFooter(ShardScanner scanner, String name) {
+        String key = scanner.getKey(name);
+        return scanner.getStore()
+                .readFooter(key, FOOTER_SUFFIX_BYTES, Urgency.BACKGROUND)
+                .thenAccept(footer -> {
+                    if (footer.isEmpty()) {
+                        throw new MissingObjectException(key);
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> confirmDamage(
+            CompletableFuture<Void> read,
+            Function<IndexView, Boolean> isReferenced,
+            Consumer<CorruptObjectException> onDamage) {
+        return ReportBuilder.findDamage(read)
+                .thenCompose(damage -> damage.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : scanner.readLatest(isReferenced).thenAccept(isConfirmed -> {
+                            if (isConfirmed) {
+                                onDamage.accept(damage.get());
+                            }
+                        }));
+    }
+}

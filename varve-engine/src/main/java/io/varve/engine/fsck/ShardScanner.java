@@ -1,0 +1,127 @@
+package io.varve.engine.fsck;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.Index;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.IndexWriter;
+import io.varve.engine.log.LogReplica;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.state.Keys;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the state of a shard from the store, in bounded pages, while its leader may replace index files. */
+final class ShardScanner {
+    private static final int MAX_PAGE_ENTRIES = 128;
+    private static final long MAX_PAGE_BYTES = 16 << 20;
+
+    /** Above every key: no name contains the byte 0xFF, and no number starts with it. */
+    private static final byte[] END_KEY = Keys.getNamesEnd();
+
+    record Entry(ByteString key, ByteString value) {}
+
+    private final StoreClient store;
+    private final String prefix;
+    private final LogReplica replica;
+    private @Nullable Index snapshot;
+    private Set<String> snapshotFiles = new HashSet<>();
+    private int snapshotCount;
+
+    ShardScanner(ShardLog log, IndexCache cache) {
+        this.store = log.store();
+        this.prefix = ShardLayout.getShardPrefix(log.shard());
+        this.replica = new LogReplica(log, cache);
+    }
+
+    /** Makes the latest durable state the one that scans read. */
+    CompletableFuture<Void> openSnapshot() {
+        return replica.catchUp().thenRun(() -> {
+            snapshot = replica.takeIndex();
+            snapshotFiles = IndexWriter.getFiles(getRoot().manifest());
+            snapshotCount++;
+        });
+    }
+
+    /** Returns whether all scans so far have read one state. */
+    boolean isSingleSnapshot() {
+        return snapshotCount == 1;
+    }
+
+    /** Passes each page of {@code family} to {@code visitor}. {@code weigher} gives the bytes that visiting a value needs. */
+    CompletableFuture<Void> scanFamily(
+            Family family, ToLongFunction<ByteString> weigher, Function<List<Entry>, CompletableFuture<?>> visitor) {
+        AtomicReference<byte[]> fromKey = new AtomicReference<>(new byte[0]);
+        return Futures.repeatWhile(
+                () -> readSnapshot(view -> readPage(view.scan(family, requireNonNull(fromKey.get()), END_KEY), weigher))
+                        .thenCompose(entries -> {
+                            if (entries.isEmpty()) {
+                                return CompletableFuture.completedFuture(false);
+                            }
+                            ByteString lastKey = entries.get(entries.size() - 1).key();
+                            fromKey.set(Arrays.copyOf(lastKey.toByteArray(), lastKey.size() + 1));
+                            return visitor.apply(entries).thenApply(ignored -> true);
+                        }),
+                store.getEventLoop());
+    }
+
+    /** Reads the snapshot, or a later one if its index files have been reclaimed. */
+    <T> CompletableFuture<T> readSnapshot(Function<IndexView, T> reader) {
+        return requireNonNull(snapshot)
+                .read(reader)
+                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException missing
+                        ? openSnapshot()
+                                .thenCompose(ignored -> snapshotFiles.contains(getName(missing.getKey()))
+                                        ? CompletableFuture.failedFuture(error)
+                                        : readSnapshot(reader))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    /** Reads a state that includes everything that is durable now, and thus the cause of every deletion so far (R14). */
+    <T> CompletableFuture<T> readLatest(Function<IndexView, T> reader) {
+        return replica.catchUp().thenCompose(ignored -> replica.readState(reader));
+    }
+
+    Root getRoot() {
+        return replica.getRoot();
+    }
+
+    StoreClient getStore() {
+        return store;
+    }
+
+    String getKey(String name) {
+        return prefix + name;
+    }
+
+    String getName(String key) {
+        return key.substring(prefix.length());
+    }
+
+    private static List<Entry> readPage(Cursor cursor, ToLongFunction<ByteString> weigher) {
+        List<Entry> entries = new ArrayList<>();
+        long byteCount = 0;
+        while (entries.size() < MAX_PAGE_ENTRIES && byteCount < MAX_PAGE_BYTES && cursor.next()) {
+            entries.add(new Entry(ByteString.copyFrom(cursor.getKey()), cursor.getValue()));
+            byteCount += weigher.applyAsLong(cursor.getValue());
+        }
+        return entries;
+    }
+}

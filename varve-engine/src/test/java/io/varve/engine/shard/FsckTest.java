@@ -1,0 +1,108 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
+import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.storage.ByteRange;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FsckTest {
+    private final ShardFixture fixture = new ShardFixture(
+            1,
+            EngineOptions.DEFAULT
+                    .withCheckpointInterval(Duration.ofMillis(100))
+                    .withSweepInterval(Duration.ofMillis(100)));
+    private final TestNode leader = fixture.startLeaderWithDatabase();
+
+    @Test
+    void reportsEveryDeletedObjectAndEveryChangedByte() {
+        leader.execute(fixture.newCommit("first", "second"));
+        fixture.environment.runFor(Duration.ofSeconds(60));
+        fixture.environment.await(leader.shard.stepDown());
+        FsckReport healthy = checkStore();
+        assertThat(healthy.findings()).isEmpty();
+        assertThat(healthy.blockCount()).isEqualTo(2);
+        assertThat(healthy.garbageObjectCount()).isZero();
+        assertThat(healthy.objectCount()).isEqualTo(fixture.listKeys("").size());
+
+        long missingBlockCount = 0;
+        for (String key : fixture.listKeys("")) {
+            ByteString original = ByteString.copyFrom(
+                    fixture.store.get(key, ByteRange.all()).join().orElseThrow().bytes());
+            fixture.store.delete(List.of(key)).join();
+            FsckReport report = checkStore();
+            assertDamage(report, FsckReport.Kind.MISSING, key);
+            missingBlockCount += report.missingBlockCount();
+            // An index file can begin with sections that a merge has replaced.
+            int firstOffset = key.contains("/index/") ? original.size() - ObjectFormat.TRAILER_BYTES : 0;
+            for (int offset = firstOffset; offset < original.size(); offset++) {
+                byte[] bytes = original.toByteArray();
+                bytes[offset] ^= 1;
+                replaceObject(key, bytes);
+                assertDamage(checkStore(), FsckReport.Kind.CORRUPT, key);
+            }
+            replaceObject(key, original.toByteArray());
+        }
+        assertThat(missingBlockCount).isEqualTo(2);
+    }
+
+    @Test
+    void separatesOrphansFromUploadsThatCanStillBeRegistered() {
+        replaceObject("shards/0/data/7/abc", new byte[10]);
+        replaceObject("shards/0/unknown", new byte[10]);
+
+        FsckReport report = checkStore();
+
+        assertThat(report.isDamaged()).isFalse();
+        assertThat(report.pendingUploadCount()).isEqualTo(1);
+        assertThat(report.orphanObjectCount()).isEqualTo(1);
+        assertThat(report.findings()).extracting(FsckReport.Finding::key).containsExactly("shards/0/unknown");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get .*/index/.*", "get .*/log/.*", "list .*"})
+    void findsNothingWhenTheLeaderReclaimsObjectsDuringTheCheck(String heldRequests) {
+        leader.execute(fixture.newCommit("first"));
+        fixture.environment.runFor(Duration.ofSeconds(2));
+        ScriptedStore connection = new ScriptedStore(fixture.store, fixture.environment);
+        connection.holdRequests(heldRequests);
+        CompletableFuture<FsckReport> check = Fsck.checkStore(connection, fixture.environment);
+        for (int index = 0; index < 20; index++) {
+            leader.execute(fixture.newCommit("block-" + index));
+            fixture.environment.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(check).isNotDone();
+        connection.releaseRequests();
+
+        FsckReport report = fixture.environment.await(check);
+
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.blockCount()).isPositive();
+    }
+
+    private static void assertDamage(FsckReport report, FsckReport.Kind kind, String key) {
+        assertThat(report.isDamaged()).as(key).isTrue();
+        assertThat(report.findings())
+                .singleElement()
+                .matches(finding -> finding.kind() == kind && finding.key().equals(key));
+    }
+
+    private void replaceObject(String key, byte[] bytes) {
+        fixture.store.delete(List.of(key)).join();
+        fixture.store.putIfAbsent(key, ByteBuffer.wrap(bytes)).join();
+    }
+
+    private FsckReport checkStore() {
+        return fixture.environment.await(Fsck.checkStore(fixture.store, fixture.environment));
+    }
+}
