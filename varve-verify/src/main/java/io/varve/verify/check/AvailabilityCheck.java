@@ -1,0 +1,82 @@
+package io.varve.verify.check;
+
+import static io.varve.verify.check.Violation.Kind.NO_PROGRESS;
+import static io.varve.verify.check.Violation.Kind.UNAVAILABLE_READ;
+import static io.varve.verify.check.Violation.Kind.UNEXPECTED_ERROR;
+import static io.varve.verify.check.Violation.Kind.UNJUSTIFIED_UNCERTAIN;
+
+import io.varve.verify.history.CallResult;
+import io.varve.verify.history.CallResult.ErrorClass;
+import io.varve.verify.history.ClientCall;
+import io.varve.verify.history.Marker;
+import io.varve.verify.history.RecordedCall;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Checks that calls go unanswered only while a fault justifies it, and that commits and reads (P5) make progress. */
+final class AvailabilityCheck {
+    private static final long MUTATIONS_PER_UNCERTAIN_OUTCOME = 1_000_000;
+
+    private AvailabilityCheck() {}
+
+    static void checkAvailability(RunContext context, long mutationCount, long uncertainCount) {
+        context.calls.forEach(call -> checkCall(context, call));
+        if (context.options.ordinaryFailover() && uncertainCount > mutationCount / MUTATIONS_PER_UNCERTAIN_OUTCOME) {
+            context.reportViolation(
+                    UNJUSTIFIED_UNCERTAIN,
+                    "%d of %d mutations are uncertain; ordinary failover allows one in a million"
+                            .formatted(uncertainCount, mutationCount));
+        }
+        boolean hasProgress = context.calls.stream()
+                .anyMatch(call -> call.call() instanceof ClientCall.CommitEdits
+                        && call.result() instanceof CallResult.Receipt receipt
+                        && !receipt.replayed()
+                        && (!context.hasHealed() || context.isAfterHealing(call)));
+        if (!hasProgress) {
+            context.reportViolation(
+                    NO_PROGRESS,
+                    context.hasHealed() ? "No commit succeeded after the faults ended" : "No commit succeeded");
+        }
+        List<Marker> starts = context.history.getMarkers(Marker.Kind.WRITES_BLOCKED);
+        List<Marker> ends = context.history.getMarkers(Marker.Kind.WRITES_UNBLOCKED);
+        for (int index = 0; index < Math.min(starts.size(), ends.size()); index++) {
+            checkReadsContinue(context, starts.get(index), ends.get(index));
+        }
+    }
+
+    private static void checkCall(RunContext context, RecordedCall call) {
+        if (call.hasError(ErrorClass.UNEXPECTED)) {
+            context.reportViolation(UNEXPECTED_ERROR, "The client library threw an undeclared exception", call);
+        }
+        if (!FailureCodes.isUnavailability(call.result())) {
+            return;
+        }
+        boolean isUncertain = call.hasError(ErrorClass.UNCERTAIN);
+        long durationMillis = TimeUnit.NANOSECONDS.toMillis(call.completeNanos() - call.invokeNanos());
+        if (context.isAfterHealing(call)) {
+            context.reportViolation(NO_PROGRESS, "A call that began after the faults ended got no answer", call);
+        } else if (isUncertain && durationMillis < context.options.clientTimeoutMillis() * 0.9) {
+            // The factor allows for a client whose clock runs fast.
+            context.reportViolation(UNJUSTIFIED_UNCERTAIN, "The client stopped re-sending before its timeout", call);
+        } else if (!isUncertain && context.options.ordinaryFailover()) {
+            context.reportViolation(
+                    call.call().isMutation() ? NO_PROGRESS : UNAVAILABLE_READ,
+                    "A call got no answer during an ordinary failover",
+                    call);
+        }
+    }
+
+    private static void checkReadsContinue(RunContext context, Marker start, Marker end) {
+        List<RecordedCall> calls = context.calls.stream()
+                .filter(call -> call.invokeNanos() >= start.timeNanos() && call.completeNanos() <= end.timeNanos())
+                .filter(call -> call.database().equals(start.detail()))
+                .toList();
+        if (calls.stream().noneMatch(call -> call.result() instanceof CallResult.Content)
+                || calls.stream()
+                        .noneMatch(call -> call.call().equals(new ClientCall.OpenSnapshot(null))
+                                && call.result() instanceof CallResult.OpenedVersion)) {
+            context.reportViolation(
+                    UNAVAILABLE_READ, "The latest version was unreadable while no leader could write", start);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.varve.verify.check;
+
+import io.varve.verify.history.CallResult;
+import io.varve.verify.history.CallResult.ErrorClass;
+import io.varve.verify.history.CheckOptions;
+import io.varve.verify.history.History;
+import io.varve.verify.history.Marker;
+import io.varve.verify.history.RecordedCall;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Judges a history against the promises P1 to P5. It sees only what clients sent and received. */
+public final class Checker {
+    private Checker() {}
+
+    /** Takes O(n log n) time for n calls, because receipts and manifests state the order of all commits. */
+    public static CheckReport checkHistory(History history, CheckOptions options) {
+        RunContext context = new RunContext(history, options);
+        Map<String, List<RecordedCall>> callsByDatabase = context.calls.stream()
+                .collect(Collectors.groupingBy(RecordedCall::database, TreeMap::new, Collectors.toList()));
+        for (List<RecordedCall> calls : callsByDatabase.values()) {
+            DatabaseHistory database = DatabaseHistory.reconstructFrom(context, calls);
+            OutcomeCheck.checkOutcomes(database);
+            RefusalCheck.checkRefusals(database);
+            UncertaintyCheck.checkUncertainOutcomes(database);
+            ReadCheck.checkReads(database);
+            FinalReadCheck.checkFinalRead(database);
+        }
+        List<RecordedCall> mutations =
+                context.calls.stream().filter(call -> call.call().isMutation()).toList();
+        List<CallResult.Receipt> receipts = selectResults(mutations, CallResult.Receipt.class);
+        List<CallResult.Thrown> errors = selectResults(mutations, CallResult.Thrown.class);
+        List<CallResult.Thrown> uncertain = errors.stream()
+                .filter(error -> error.errorClass() == ErrorClass.UNCERTAIN)
+                .toList();
+        AvailabilityCheck.checkAvailability(context, mutations.size(), uncertain.size());
+        return new CheckReport(
+                List.copyOf(context.violations),
+                context.getViolationCount(),
+                context.calls.size(),
+                receipts.size(),
+                receipts.stream().filter(CallResult.Receipt::replayed).count(),
+                errors.stream()
+                        .filter(error -> error.errorClass() == ErrorClass.REJECTED)
+                        .count(),
+                uncertain.stream()
+                        .collect(Collectors.groupingBy(
+                                error -> error.code().name(), TreeMap::new, Collectors.counting())),
+                context.calls.stream().filter(call -> call.result() == null).count(),
+                history.getMarkers(Marker.Kind.FAULT).size());
+    }
+
+    private static <T> List<T> selectResults(List<RecordedCall> calls, Class<T> type) {
+        return calls.stream()
+                .map(RecordedCall::result)
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+}

@@ -1,0 +1,163 @@
+package io.varve.verify.check;
+
+import static io.varve.verify.check.Violation.Kind.CHANGED_RESULT;
+import static io.varve.verify.check.Violation.Kind.DOUBLE_APPLY;
+import static io.varve.verify.check.Violation.Kind.REJECTED_BUT_APPLIED;
+import static io.varve.verify.check.Violation.Kind.STALE_READ;
+import static io.varve.verify.check.Violation.Kind.UNJUSTIFIED_UNCERTAIN;
+import static io.varve.verify.check.Violation.Kind.WRONG_IDENTITY;
+
+import io.varve.protocol.v1.FailureCode;
+import io.varve.verify.history.CallResult.ErrorClass;
+import io.varve.verify.history.CallResult.LedgerState;
+import io.varve.verify.history.CallResult.Receipt;
+import io.varve.verify.history.CallResult.Thrown;
+import io.varve.verify.history.ClientCall;
+import io.varve.verify.history.ClientCall.CommitEdits;
+import io.varve.verify.history.ClientCall.LookUp;
+import io.varve.verify.history.RecordedCall;
+
+/** Checks that every reported outcome of a write agrees with what the write did (P3). */
+final class OutcomeCheck {
+    private final RunContext context;
+    private final VersionLog log;
+    private final Timeline timeline;
+
+    private OutcomeCheck(DatabaseHistory database) {
+        context = database.context();
+        log = database.log();
+        timeline = database.timeline();
+    }
+
+    static void checkOutcomes(DatabaseHistory database) {
+        OutcomeCheck check = new OutcomeCheck(database);
+        for (SentWrite sent : database.log().writesByLabel.values()) {
+            check.checkResends(sent);
+            sent.calls.forEach(call -> check.checkCall(sent, call));
+        }
+        for (RecordedCall call : database.calls()) {
+            if (call.call() instanceof LookUp lookUp && call.result() instanceof LedgerState state) {
+                check.checkLookUp(call, lookUp, state);
+            }
+        }
+    }
+
+    /** Receipts of commits are compared by {@link VersionLog}, which also allows the exception in R10. */
+    private void checkResends(SentWrite sent) {
+        RecordedCall first = null;
+        for (RecordedCall call : sent.calls) {
+            if (describeOutcome(call).isEmpty()) {
+                continue;
+            }
+            if (first == null) {
+                first = call;
+            } else if (!describeOutcome(call).equals(describeOutcome(first))) {
+                boolean isAppliedTwice = call.result() instanceof Receipt && first.result() instanceof Receipt;
+                context.reportViolation(
+                        isAppliedTwice ? DOUBLE_APPLY : CHANGED_RESULT, "One request has two outcomes", first, call);
+            }
+        }
+    }
+
+    private static String describeOutcome(RecordedCall call) {
+        if (call.result() instanceof Thrown thrown
+                && thrown.errorClass() == ErrorClass.REJECTED
+                && FailureCodes.isRefusal(thrown)) {
+            return thrown.code() + " at version " + thrown.currentVersion();
+        }
+        return call.call() instanceof ClientCall.Drop && call.result() instanceof Receipt receipt
+                ? "drop at version " + receipt.version()
+                : "";
+    }
+
+    private void checkCall(SentWrite sent, RecordedCall call) {
+        if (call.hasError(ErrorClass.REJECTED)) {
+            if (sent.version != null || sent.findOwnReceipt().isPresent()) {
+                context.reportViolation(
+                        REJECTED_BUT_APPLIED, "A rejected write took effect", call, String.valueOf(sent.version));
+            } else {
+                checkFence(call, sent.write.key());
+            }
+        } else if (call.hasError(FailureCode.REQUEST_ID_REUSED)) {
+            if (log.writesBySavedId.get(sent.write.requestId()).size() < 2 || sent.version != null) {
+                context.reportViolation(WRONG_IDENTITY, "No other write holds the request id", call);
+            }
+        } else if (call.findReceipt() != null
+                && sent.write instanceof CommitEdits commit
+                && !commit.key().isEmpty()) {
+            checkKeyContent(call, commit);
+        }
+    }
+
+    /** After {@code call} was told that the job failed, no call that had ended before it may commit the job (R10). */
+    private void checkFence(RecordedCall call, String key) {
+        ObservedVersion version = log.versionsByKey.get(key);
+        if (version == null) {
+            return;
+        }
+        boolean hadEnded = version.writer != null
+                && version.writer.calls.stream()
+                        .allMatch(other -> context.isBefore(context.getEndNanos(other), call.invokeNanos()));
+        if (hadEnded || wasVisibleBefore(version, call)) {
+            context.reportViolation(
+                    REJECTED_BUT_APPLIED, "An earlier call committed a job that was reported as failed", call, version);
+        }
+    }
+
+    private void checkKeyContent(RecordedCall call, CommitEdits commit) {
+        ObservedVersion version = log.versionsByKey.get(commit.key());
+        if (version == null || version.writer == null || !(version.writer.write instanceof CommitEdits committed)) {
+            return;
+        }
+        boolean isSameContent = committed.edits().equals(commit.edits());
+        if (call.result() instanceof Receipt) {
+            if (!isSameContent) {
+                context.reportViolation(WRONG_IDENTITY, "A key returned a commit with other content", call, version);
+            }
+        } else if (isSameContent && !timeline.mayBeDropped(version.getNumber(), Long.MAX_VALUE, call.completeNanos())) {
+            context.reportViolation(WRONG_IDENTITY, "A key refused equal content", call, version);
+        }
+    }
+
+    private void checkLookUp(RecordedCall call, LookUp lookUp, LedgerState state) {
+        ObservedVersion versionOfId = log.versionsByRequestId.get(lookUp.requestId());
+        ObservedVersion version = lookUp.key().isEmpty() ? versionOfId : log.versionsByKey.get(lookUp.key());
+        switch (state.state()) {
+            case COMMITTED -> {
+                if (version == null
+                        || !(state.result() instanceof Receipt receipt)
+                        || receipt.version() != version.getNumber()) {
+                    context.reportViolation(WRONG_IDENTITY, "A lookup returned another request's commit", call);
+                }
+            }
+            case NOT_FOUND -> {
+                if (lookUp.resolve()) {
+                    context.reportViolation(UNJUSTIFIED_UNCERTAIN, "resolve returned no final outcome", call);
+                } else if ((version != null && wasVisibleBefore(version, call))
+                        || (lookUp.key().isEmpty() && wasRefusedBefore(lookUp, call))) {
+                    context.reportViolation(
+                            STALE_READ, "A lookup missed an earlier outcome", call, String.valueOf(version));
+                }
+            }
+            case REFUSED, CANCELLED -> {
+                if (versionOfId != null) {
+                    context.reportViolation(
+                            REJECTED_BUT_APPLIED, "A refused or cancelled request took effect", call, versionOfId);
+                } else if (lookUp.resolve()) {
+                    checkFence(call, lookUp.key());
+                }
+            }
+        }
+    }
+
+    private boolean wasRefusedBefore(LookUp lookUp, RecordedCall call) {
+        return log.writesBySavedId.get(lookUp.requestId()).stream()
+                .flatMap(sent -> sent.calls.stream())
+                .anyMatch(other -> FailureCodes.isRefusal(other.result())
+                        && context.isBefore(other.completeNanos(), call.invokeNanos()));
+    }
+
+    private boolean wasVisibleBefore(ObservedVersion version, RecordedCall call) {
+        return version.getNumber() <= timeline.observed.getValueBefore(call.invokeNanos());
+    }
+}

@@ -1,0 +1,74 @@
+package io.varve.verify.check;
+
+import io.varve.verify.history.CallResult;
+import io.varve.verify.history.CallResult.Thrown;
+import io.varve.verify.history.ClientCall;
+import io.varve.verify.history.ClientCall.CommitEdits;
+import io.varve.verify.history.RecordedCall;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** Checks that the reason for each refusal of a write held at some time between its first send and the reply. */
+final class RefusalCheck {
+    private final DatabaseHistory database;
+    private final Map<String, Long> firstResolveNanos = new HashMap<>();
+
+    private RefusalCheck(DatabaseHistory database) {
+        this.database = database;
+        for (RecordedCall call : database.calls()) {
+            if (call.call() instanceof ClientCall.LookUp lookUp && lookUp.resolve()) {
+                firstResolveNanos.putIfAbsent(lookUp.requestId(), call.invokeNanos());
+            } else if (call.call() instanceof ClientCall.Write write
+                    && !write.key().isEmpty()) {
+                // A keyed call resolves its own identity before it reports a plain error (R11).
+                firstResolveNanos.putIfAbsent(write.requestId(), call.invokeNanos());
+            }
+        }
+        firstResolveNanos.remove("");
+    }
+
+    static void checkRefusals(DatabaseHistory database) {
+        RefusalCheck check = new RefusalCheck(database);
+        for (SentWrite sent : database.log().writesByLabel.values()) {
+            for (RecordedCall call : sent.calls) {
+                if (call.result() instanceof Thrown thrown
+                        && FailureCodes.isRefusal(thrown)
+                        && call.hasError(CallResult.ErrorClass.REJECTED)
+                        && !check.isJustified(sent, thrown, call.completeNanos())) {
+                    database.context()
+                            .reportViolation(
+                                    Violation.Kind.UNJUSTIFIED_REFUSAL,
+                                    "The reason did not hold during the call",
+                                    call);
+                }
+            }
+        }
+    }
+
+    private boolean isJustified(SentWrite sent, Thrown refusal, long endNanos) {
+        Timeline timeline = database.timeline();
+        DatabaseModel model = database.model();
+        long minVersion = timeline.getMinVersionAt(sent.getFirstInvokeNanos());
+        long maxVersion = timeline.getMaxVersionAt(endNanos);
+        Long currentVersion = refusal.currentVersion();
+        return switch (refusal.code()) {
+            case DATABASE_EXISTS -> sent.write instanceof ClientCall.Create && minVersion <= maxVersion;
+            case DATABASE_NOT_FOUND -> timeline.mayBeAbsent(sent.getFirstInvokeNanos(), endNanos);
+            case VERSION_CONFLICT ->
+                sent.write instanceof CommitEdits commit
+                        && currentVersion != null
+                        && minVersion <= currentVersion
+                        && currentVersion <= maxVersion
+                        && model.mayConflict(commit, currentVersion);
+            case TABLE_NOT_FOUND, BLOCK_NOT_FOUND ->
+                sent.write instanceof CommitEdits commit
+                        && LongStream.rangeClosed(minVersion, maxVersion)
+                                .anyMatch(version -> !model.isKnown(version) || model.lacksTarget(commit, version));
+            case REQUEST_CANCELLED ->
+                !database.context()
+                        .isBefore(endNanos, firstResolveNanos.getOrDefault(sent.write.requestId(), Long.MAX_VALUE));
+            default -> false;
+        };
+    }
+}

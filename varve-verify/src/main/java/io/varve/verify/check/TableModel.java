@@ -1,0 +1,84 @@
+package io.varve.verify.check;
+
+import io.varve.verify.history.ContentDigest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/** The blocks of one table name in every version. */
+final class TableModel {
+    private final String name;
+    // Whether the table exists after each version that changed it.
+    private final NavigableMap<Long, Boolean> changes = new TreeMap<>();
+    private final Map<Long, BlockLifetime> blocks = new LinkedHashMap<>();
+    private final Map<Long, BlockLifetime> liveBlocks = new LinkedHashMap<>();
+    private long blockDigest;
+
+    private static final class BlockLifetime {
+        final long hash;
+        final long addedVersion;
+        long removedVersion = Long.MAX_VALUE;
+
+        BlockLifetime(long hash, long addedVersion) {
+            this.hash = hash;
+            this.addedVersion = addedVersion;
+        }
+
+        boolean isLiveAt(long version) {
+            return addedVersion <= version && version < removedVersion;
+        }
+    }
+
+    TableModel(String name) {
+        this.name = name;
+    }
+
+    /** Returns the table's part of the digest of the newest version. */
+    long getDigest() {
+        return existsAt(Long.MAX_VALUE) ? ContentDigest.hashTable(name) + blockDigest : 0;
+    }
+
+    boolean existsAt(long version) {
+        Map.Entry<Long, Boolean> change = changes.floorEntry(version);
+        return change != null && change.getValue();
+    }
+
+    /** Whether a version above {@code sinceVersion} and up to {@code version} changed the table. */
+    boolean hasChanged(long sinceVersion, long version) {
+        Long changeVersion = changes.higherKey(sinceVersion);
+        return changeVersion != null && changeVersion <= version;
+    }
+
+    /** Returns the content hash of a block, if {@code version} has the block. */
+    OptionalLong findHash(long version, long blockId) {
+        BlockLifetime block = blocks.get(blockId);
+        return block != null && block.isLiveAt(version) ? OptionalLong.of(block.hash) : OptionalLong.empty();
+    }
+
+    void recordChange(long version, boolean exists) {
+        changes.put(version, exists);
+    }
+
+    /** Returns false if {@code blockId} was used before. */
+    boolean addBlock(long version, long blockId, long hash) {
+        BlockLifetime block = new BlockLifetime(hash, version);
+        liveBlocks.put(blockId, block);
+        blockDigest += ContentDigest.hashBlock(name, blockId, hash);
+        return blocks.put(blockId, block) == null;
+    }
+
+    void removeBlock(long version, long blockId) {
+        BlockLifetime block = liveBlocks.remove(blockId);
+        if (block != null) {
+            block.removedVersion = version;
+            blockDigest -= ContentDigest.hashBlock(name, blockId, block.hash);
+        }
+    }
+
+    void removeAllBlocks(long version) {
+        List.copyOf(liveBlocks.keySet()).forEach(blockId -> removeBlock(version, blockId));
+    }
+}

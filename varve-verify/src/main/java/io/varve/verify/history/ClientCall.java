@@ -1,0 +1,74 @@
+package io.varve.verify.history;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The arguments of a call of the client library. An absent string is empty, and an absent version is null. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface ClientCall {
+    @JsonIgnore
+    default boolean isMutation() {
+        return this instanceof Write || (this instanceof LookUp lookUp && lookUp.resolve());
+    }
+
+    /** A call that returns a receipt. Calls with equal labels in one database are re-sends of one request. */
+    sealed interface Write extends ClientCall {
+        /** The commit message, or the request id if there is none. A manifest thereby names its request. */
+        String label();
+
+        /** The id that the caller saved, or empty if the client library generates one. */
+        String requestId();
+
+        default String key() {
+            return "";
+        }
+    }
+
+    /** Creates the database. */
+    record Create(String requestId) implements Write {
+        @Override
+        public String label() {
+            return requestId;
+        }
+    }
+
+    /** Drops the database. */
+    record Drop(String requestId) implements Write {
+        @Override
+        public String label() {
+            return requestId;
+        }
+    }
+
+    /** Commits {@code edits}, at most one for each table. */
+    record CommitEdits(
+            String label,
+            String requestId,
+            String key,
+            List<TableEdit> edits,
+            @Nullable Precondition precondition) implements Write {}
+
+    /** A change to one table. Blocks are named by the first 64 bits of their content hashes. */
+    record TableEdit(
+            String table, List<Long> addedHashes, List<Long> removedBlockIds, boolean truncate, boolean drop) {}
+
+    /** Requires that {@code tables} did not change after {@code version} or, if there are none, exactly that version. */
+    record Precondition(long version, List<String> tables) {}
+
+    /** Calls {@code resolve} or {@code getOutcome}. */
+    record LookUp(boolean resolve, String requestId, String key) implements ClientCall {}
+
+    /** Opens {@code version}, or the latest version. */
+    record OpenSnapshot(@Nullable Long version) implements ClientCall {}
+
+    /** Lists all tables of {@code version} and their blocks. */
+    record ListContent(long version) implements ClientCall {}
+
+    /** Reads the content of a block. */
+    record FetchBlock(long version, String table, long blockId) implements ClientCall {}
+
+    /** Lists up to {@code limit} versions from {@code minVersion}, oldest first. */
+    record ListVersions(long minVersion, long limit) implements ClientCall {}
+}

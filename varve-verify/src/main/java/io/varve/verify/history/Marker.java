@@ -1,0 +1,19 @@
+package io.varve.verify.history;
+
+/** Something that the test harness did. */
+public record Marker(long timeNanos, Kind kind, String detail) implements Event {
+    /** What happened. */
+    public enum Kind {
+        /** A fault began. */
+        FAULT,
+        /** The recording process named by the detail has exited, so its open calls send nothing more. */
+        PROCESS_KILLED,
+        /** No leader can commit until {@link #WRITES_UNBLOCKED}. The database named by the detail must stay readable. */
+        WRITES_BLOCKED,
+        WRITES_UNBLOCKED,
+        /** All faults have ended. Later calls must not time out, and some must commit. */
+        HEALED,
+        /** All workers have stopped. Later calls belong to the final read. */
+        FINAL_READ
+    }
+}

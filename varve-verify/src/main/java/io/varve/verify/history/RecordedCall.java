@@ -1,0 +1,38 @@
+package io.varve.verify.history;
+
+import io.varve.protocol.v1.FailureCode;
+import org.jspecify.annotations.Nullable;
+
+/** A call with its result. An open call has no result, and its completion time is {@link Long#MAX_VALUE}. */
+public record RecordedCall(
+        String process,
+        long id,
+        String database,
+        ClientCall call,
+        long wallClockMillis,
+        long invokeNanos,
+        long completeNanos,
+        @Nullable CallResult result) {
+
+    public boolean hasError(CallResult.ErrorClass errorClass) {
+        return result instanceof CallResult.Thrown thrown && thrown.errorClass() == errorClass;
+    }
+
+    public boolean hasError(FailureCode code) {
+        return result instanceof CallResult.Thrown thrown && thrown.code() == code;
+    }
+
+    /** Returns the result or, for a lookup, the result that it found. */
+    public @Nullable CallResult getReportedResult() {
+        return result instanceof CallResult.LedgerState state ? state.result() : result;
+    }
+
+    /** Returns the commit that the result or the exception carries. */
+    public CallResult.@Nullable Receipt findReceipt() {
+        CallResult reported = getReportedResult();
+        if (reported instanceof CallResult.Thrown thrown) {
+            return thrown.existingCommit();
+        }
+        return reported instanceof CallResult.Receipt receipt ? receipt : null;
+    }
+}

@@ -1,0 +1,82 @@
+package io.varve.verify.history;
+
+import io.varve.client.BlockInfo;
+import io.varve.client.Database;
+import io.varve.client.Snapshot;
+import io.varve.client.VersionInfo;
+import io.varve.protocol.runtime.Futures;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one database and records each read. A future is empty if its read failed. */
+public record RecordingReader(Database database, Recorder recorder) {
+    /** Opens {@code version}, or the latest version if it is null. */
+    public CompletableFuture<Optional<Snapshot>> openSnapshot(@Nullable Long version) {
+        return recorder.recordCall(
+                database.getName(),
+                new ClientCall.OpenSnapshot(version),
+                () -> version == null ? database.getSnapshotAsync() : database.getSnapshotAsync(version),
+                snapshot -> new CallResult.OpenedVersion(snapshot.getVersion()));
+    }
+
+    /** Lists the blocks of all tables. */
+    public CompletableFuture<Optional<List<TableListing>>> listContent(Snapshot snapshot) {
+        return recorder.recordCall(
+                database.getName(),
+                new ClientCall.ListContent(snapshot.getVersion()),
+                () -> snapshot.listTables()
+                        .toListAsync()
+                        .thenCompose(tables -> Futures.collectResults(tables.stream()
+                                .map(table -> listTable(snapshot, table.getName()))
+                                .toList())),
+                RecordingReader::digestListings);
+    }
+
+    public CompletableFuture<Optional<byte[]>> readBlock(Snapshot snapshot, String table, long blockId) {
+        return recorder.recordCall(
+                database.getName(),
+                new ClientCall.FetchBlock(snapshot.getVersion(), table, blockId),
+                () -> snapshot.readBlockAsync(table, blockId),
+                content -> new CallResult.BlockHash(ContentDigest.hashContent(content)));
+    }
+
+    public CompletableFuture<Optional<List<VersionInfo>>> listVersions(long minVersion, long limit) {
+        return recorder.recordCall(
+                database.getName(),
+                new ClientCall.ListVersions(minVersion, limit),
+                () -> database.listHistoryFrom(minVersion).limit(limit).toListAsync(),
+                CallResults::convertVersions);
+    }
+
+    /** The blocks of one table. */
+    public record TableListing(String table, List<BlockInfo> blocks) {}
+
+    private static CompletableFuture<TableListing> listTable(Snapshot snapshot, String table) {
+        return snapshot.listBlocks(table).toListAsync().thenApply(blocks -> {
+            // The digest does not depend on the order, so a wrong order is recorded as an unexpected error.
+            if (!com.google.common.collect.Comparators.isInStrictOrder(
+                    blocks, Comparator.comparingLong(BlockInfo::getId))) {
+                throw new IllegalStateException("The blocks of table '" + table + "' are not in id order");
+            }
+            return new TableListing(table, blocks);
+        });
+    }
+
+    private static CallResult digestListings(List<TableListing> listings) {
+        long blockCount = 0;
+        long digest = 0;
+        for (TableListing listing : listings) {
+            blockCount += listing.blocks().size();
+            digest += ContentDigest.hashTable(listing.table());
+            for (BlockInfo block : listing.blocks()) {
+                long contentHash = HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 16);
+                digest += ContentDigest.hashBlock(listing.table(), block.getId(), contentHash);
+            }
+        }
+        return new CallResult.Content(blockCount, digest);
+    }
+}

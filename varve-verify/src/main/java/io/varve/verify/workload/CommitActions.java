@@ -1,0 +1,103 @@
+package io.varve.verify.workload;
+
+import static io.varve.verify.history.AsyncLoop.continueIfPresent;
+
+import io.varve.client.BlockInfo;
+import io.varve.protocol.RequestId;
+import io.varve.verify.history.RecordingReader;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes that are sent once, under an id that the client library generates. */
+final class CommitActions {
+    private static final int MAX_REPLACED_BLOCK_COUNT = 40;
+
+    private CommitActions() {}
+
+    static CompletableFuture<?> appendBlocks(Tenant tenant) {
+        return tenant.sendCommit(createPlan(tenant).addRandomBlocks(tenant.random));
+    }
+
+    static CompletableFuture<?> appendLargeBlock(Tenant tenant) {
+        byte[] content = CommitPlan.generateContent(tenant.random, tenant.worker.options.largeBlockBytes());
+        CommitPlan plan = createPlan(tenant)
+                .editTable(
+                        selectTable(tenant),
+                        List.of(content, CommitPlan.generateContent(tenant.random)),
+                        List.of(),
+                        false);
+        // A refused commit leaves an uploaded object that must be reclaimed.
+        return tenant.sendCommit(tenant.random.nextBoolean() ? plan : addPrecondition(tenant, plan));
+    }
+
+    static CompletableFuture<?> commitConditionally(Tenant tenant) {
+        return continueIfPresent(
+                tenant.openLatest(),
+                snapshot -> tenant.sendCommit(
+                        addPrecondition(tenant, createPlan(tenant).addRandomBlocks(tenant.random))));
+    }
+
+    /** Replaces consecutive blocks by one, as compaction does, or only removes them. Workers race for the same blocks. */
+    static CompletableFuture<?> replaceBlocks(Tenant tenant) {
+        return continueIfPresent(
+                tenant.openLatest(),
+                snapshot -> continueIfPresent(tenant.reader.listContent(snapshot), listings -> {
+                    if (listings.isEmpty()) {
+                        return appendBlocks(tenant);
+                    }
+                    RecordingReader.TableListing listing = tenant.worker.selectFrom(listings);
+                    List<Long> removed = listing.blocks().stream()
+                            .skip(tenant.random.nextInt(3))
+                            .limit(tenant.random.nextInt(1, MAX_REPLACED_BLOCK_COUNT))
+                            .map(BlockInfo::getId)
+                            .toList();
+                    List<byte[]> added = removed.isEmpty() || tenant.random.nextBoolean()
+                            ? List.of(CommitPlan.generateContent(tenant.random))
+                            : List.of();
+                    return tenant.sendCommit(createPlan(tenant).editTable(listing.table(), added, removed, false));
+                }));
+    }
+
+    static CompletableFuture<?> clearTable(Tenant tenant) {
+        CommitPlan plan = createPlan(tenant);
+        String table = selectTable(tenant);
+        return tenant.sendCommit(
+                tenant.random.nextBoolean()
+                        ? plan.dropTable(table)
+                        : plan.editTable(table, List.of(CommitPlan.generateContent(tenant.random)), List.of(), true));
+    }
+
+    /** Only every fourth database is ever dropped, so that the others keep all evidence for the final read. */
+    static CompletableFuture<?> recreateDatabase(Tenant tenant) {
+        Worker worker = tenant.worker;
+        RequestId createId = worker.generateRequestId();
+        worker.saveRequest(() -> tenant.createDatabase(createId));
+        if (tenant.index % 4 != 1) {
+            return tenant.createDatabase(createId);
+        }
+        RequestId dropId = worker.generateRequestId();
+        return ReadActions.readHistory(tenant)
+                .thenCompose(versions -> tenant.dropDatabase(dropId))
+                .thenRun(() -> worker.saveRequest(() -> tenant.dropDatabase(dropId)))
+                .thenCompose(unused -> tenant.createDatabase(createId));
+    }
+
+    static CommitPlan createPlan(Tenant tenant) {
+        return new CommitPlan(tenant.worker.generateLabel());
+    }
+
+    /** An expected version may lie ahead, so that a refused request would succeed if a re-send executed it again. */
+    static CommitPlan addPrecondition(Tenant tenant, CommitPlan plan) {
+        long version = tenant.getKnownVersion();
+        return switch (tenant.random.nextInt(6)) {
+            case 0 -> plan.expectVersion(Math.max(0, version + tenant.random.nextInt(-2, 4)));
+            case 1 -> plan.expectVersion(tenant.selectPastVersion(), selectTable(tenant));
+            case 2, 3 -> plan.expectVersion(version, selectTable(tenant));
+            default -> plan.expectVersion(version);
+        };
+    }
+
+    static String selectTable(Tenant tenant) {
+        return tenant.worker.selectFrom(CommitPlan.TABLES);
+    }
+}

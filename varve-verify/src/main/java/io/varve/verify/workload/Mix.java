@@ -1,0 +1,38 @@
+package io.varve.verify.workload;
+
+/** The relative frequency of each action. */
+public enum Mix {
+    /** Every action. */
+    ALL,
+    /** Mostly appends, and nothing that the rules allow to be uncertain while a leader answers. */
+    COMMITS,
+    /** Mostly jobs, saved request ids and their re-sends. */
+    RETRIES;
+
+    int getWeight(Action action) {
+        return switch (this) {
+            case ALL -> getBaseWeight(action);
+            case COMMITS ->
+                switch (action) {
+                    case APPEND -> 800;
+                    case JOB, READ_VERSION, CONDITIONAL_COMMIT -> 60;
+                    case REPLACE_BLOCKS, CLEAR_TABLE, READ_LATEST, READ_OLD, READ_HISTORY -> 10;
+                    default -> 0;
+                };
+            case RETRIES ->
+                switch (action) {
+                    case JOB, CONTESTED_JOB, SAVED_REQUEST, SHARED_REQUEST, RESEND -> 8 * getBaseWeight(action);
+                    default -> getBaseWeight(action);
+                };
+        };
+    }
+
+    private static int getBaseWeight(Action action) {
+        return switch (action) {
+            case UPLOAD, RECREATE -> 2;
+            case CLEAR_TABLE, READ_HISTORY -> 3;
+            case REPLACE_BLOCKS, JOB, READ_LATEST, READ_OLD -> 5;
+            case APPEND, CONDITIONAL_COMMIT, CONTESTED_JOB, SAVED_REQUEST, SHARED_REQUEST, RESEND, READ_VERSION -> 10;
+        };
+    }
+}

@@ -1,0 +1,103 @@
+package io.varve.verify.workload;
+
+import io.varve.client.CommitResult;
+import io.varve.client.Database;
+import io.varve.client.RequestIdentity;
+import io.varve.client.Snapshot;
+import io.varve.client.UncertainOutcomeException;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.runtime.Futures;
+import io.varve.verify.history.CallResult;
+import io.varve.verify.history.CallResults;
+import io.varve.verify.history.ClientCall;
+import io.varve.verify.history.RecordingReader;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One worker's recorded access to one database, and what it last learned about it. */
+final class Tenant {
+    final Worker worker;
+    final RandomGenerator random;
+    final Database database;
+    final RecordingReader reader;
+    final int index;
+    private long knownVersion = -1;
+
+    Tenant(Worker worker, int index, String name) {
+        this.worker = worker;
+        this.index = index;
+        random = worker.random;
+        database = worker.client.getDatabase(name);
+        reader = new RecordingReader(database, worker.recorder);
+    }
+
+    /** Returns the highest version that this worker has seen, or -1. */
+    long getKnownVersion() {
+        return knownVersion;
+    }
+
+    /** Returns a version up to the known one, usually a recent one. */
+    long selectPastVersion() {
+        return Math.max(0, knownVersion - random.nextLong(1L << random.nextInt(10)));
+    }
+
+    <T> CompletableFuture<Optional<T>> recordCall(
+            ClientCall call, Supplier<CompletableFuture<T>> action, Function<T, CallResult> converter) {
+        return worker.recorder.recordCall(database.getName(), call, action, converter);
+    }
+
+    CompletableFuture<Optional<Snapshot>> openLatest() {
+        return reader.openSnapshot(null).thenApply(snapshot -> {
+            snapshot.ifPresent(value -> knownVersion = Math.max(knownVersion, value.getVersion()));
+            return snapshot;
+        });
+    }
+
+    CompletableFuture<?> createDatabase(RequestId id) {
+        return sendWrite(
+                new ClientCall.Create(id.toString()), () -> worker.client.createDatabaseAsync(database.getName(), id));
+    }
+
+    CompletableFuture<?> dropDatabase(RequestId id) {
+        return sendWrite(
+                new ClientCall.Drop(id.toString()), () -> worker.client.dropDatabaseAsync(database.getName(), id));
+    }
+
+    /** Sends {@code plan}, and resolves half of the uncertain outcomes. The others may still take effect. */
+    CompletableFuture<?> sendCommit(CommitPlan plan) {
+        CompletableFuture<RequestIdentity> uncertain = new CompletableFuture<>();
+        return sendWrite(
+                        plan.toCall(),
+                        () -> plan.copyTo(database.newCommit()).commitAsync().whenComplete((result, error) -> {
+                            if (error != null
+                                    && Futures.unwrapCause(error) instanceof UncertainOutcomeException exception) {
+                                uncertain.complete(exception.request());
+                            }
+                        }))
+                .thenCompose(result -> uncertain.isDone() && random.nextBoolean()
+                        ? lookUpOutcome(uncertain.join(), true)
+                        : CompletableFuture.allOf());
+    }
+
+    CompletableFuture<Void> lookUpOutcome(RequestIdentity identity, boolean resolve) {
+        return CompletableFuture.allOf(recordCall(
+                new ClientCall.LookUp(
+                        resolve,
+                        Objects.toString(identity.requestId(), ""),
+                        Objects.toString(identity.idempotencyKey(), "")),
+                () -> resolve ? database.resolveAsync(identity) : database.getOutcomeAsync(identity),
+                CallResults::convertOutcome));
+    }
+
+    CompletableFuture<Optional<CommitResult>> sendWrite(
+            ClientCall.Write write, Supplier<CompletableFuture<CommitResult>> action) {
+        return recordCall(write, action, CallResults::convertCommit).thenApply(result -> {
+            result.ifPresent(value -> knownVersion = Math.max(knownVersion, value.version()));
+            return result;
+        });
+    }
+}
