@@ -4,8 +4,8 @@ import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Failure;
 
 /**
- * The idempotency key belongs to a commit with other content, or to a commit in a database that was dropped since. The
- * job has run, so this is not a {@link RejectedException}.
+ * The idempotency key belongs to a commit with other content, or to a commit in a database that was dropped since. Or the
+ * call would change a committed transaction. The job has run, so this is not a {@link RejectedException}.
  */
 public final class AlreadyCommittedException extends VarveException {
     private final CommitReceipt receipt;

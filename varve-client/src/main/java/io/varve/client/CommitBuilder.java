@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Collects changes to any number of tables, and commits them atomically as one version. A table is created when a
@@ -24,15 +25,15 @@ import java.util.concurrent.CompletableFuture;
  * <p>A builder is not thread-safe and commits once. It copies every array that it is given.
  */
 public final class CommitBuilder {
-    private final Database database;
+    private final Function<Request.Builder, Call<CommitResult>> sender;
     private final Request.Builder request = Request.newBuilder();
     private final Commit.Builder commit = Commit.newBuilder();
     private final Map<String, TableChange.Builder> changes = new LinkedHashMap<>();
     private long compressedBytes;
     private boolean isStarted;
 
-    CommitBuilder(Database database) {
-        this.database = database;
+    CommitBuilder(Function<Request.Builder, Call<CommitResult>> sender) {
+        this.sender = sender;
     }
 
     /** Appends a block to {@code table}. The calling thread compresses it. */
@@ -143,10 +144,10 @@ public final class CommitBuilder {
     }
 
     private Call<CommitResult> startCommit() {
-        checkState(!isStarted, "This builder has already committed; call Database.newCommit for another commit");
+        checkState(!isStarted, "This builder has already committed; call newCommit for another commit");
         isStarted = true;
         changes.values().forEach(commit::addChanges);
-        return database.startMutation(request.setCommit(commit), CommitResult::fromResponse);
+        return sender.apply(request.setCommit(commit));
     }
 
     private CommitBuilder addCompressedBlock(String table, NewBlock.Builder block) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.protocol.v1.GetOutcome;
 import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.GetTransaction;
 import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
@@ -27,7 +28,89 @@ public final class Database {
     }
 
     public CommitBuilder newCommit() {
-        return new CommitBuilder(this);
+        return new CommitBuilder(request -> startMutation(request, CommitResult::fromResponse));
+    }
+
+    /** Begins a transaction, for a commit that is too large for one request. */
+    public Transaction beginTransaction() {
+        return new TransactionOpener(this, TransactionOptions.DEFAULT)
+                .startBegin()
+                .awaitResult();
+    }
+
+    public CompletableFuture<Transaction> beginTransactionAsync() {
+        return new TransactionOpener(this, TransactionOptions.DEFAULT)
+                .startBegin()
+                .toFuture();
+    }
+
+    public Transaction beginTransaction(TransactionOptions options) {
+        return new TransactionOpener(this, options).startBegin().awaitResult();
+    }
+
+    public CompletableFuture<Transaction> beginTransactionAsync(TransactionOptions options) {
+        return new TransactionOpener(this, options).startBegin().toFuture();
+    }
+
+    /**
+     * Takes over an open transaction and fences {@code replacedOwner}. A prefix of the staged blocks is kept, which
+     * covers the last savepoint; {@link Transaction#createSavepoint} tells its length.
+     */
+    public Transaction resumeTransaction(String id, String replacedOwner) {
+        return new TransactionOpener(this, TransactionOptions.DEFAULT)
+                .startResume(id, replacedOwner)
+                .awaitResult();
+    }
+
+    public CompletableFuture<Transaction> resumeTransactionAsync(String id, String replacedOwner) {
+        return new TransactionOpener(this, TransactionOptions.DEFAULT)
+                .startResume(id, replacedOwner)
+                .toFuture();
+    }
+
+    /** Resumes with the key and the request id of {@code options}. The lease keeps its duration. */
+    public Transaction resumeTransaction(String id, String replacedOwner, TransactionOptions options) {
+        return new TransactionOpener(this, options)
+                .startResume(id, replacedOwner)
+                .awaitResult();
+    }
+
+    public CompletableFuture<Transaction> resumeTransactionAsync(
+            String id, String replacedOwner, TransactionOptions options) {
+        return new TransactionOpener(this, options)
+                .startResume(id, replacedOwner)
+                .toFuture();
+    }
+
+    /**
+     * Returns an open or closed transaction.
+     *
+     * @throws UncertainOutcomeException if it closed longer ago than the ledger's retention
+     */
+    public TransactionInfo getTransaction(String id) {
+        return startGetTransaction(id).awaitResult();
+    }
+
+    public CompletableFuture<TransactionInfo> getTransactionAsync(String id) {
+        return startGetTransaction(id).toFuture();
+    }
+
+    /**
+     * Aborts a transaction, whoever owns it.
+     *
+     * @throws AlreadyCommittedException if it has committed
+     */
+    public TransactionInfo abortTransaction(String id) {
+        return startAbortTransaction(id).awaitResult();
+    }
+
+    public CompletableFuture<TransactionInfo> abortTransactionAsync(String id) {
+        return startAbortTransaction(id).toFuture();
+    }
+
+    /** Lists the open transactions, oldest first. */
+    public Listing<TransactionInfo> listTransactions() {
+        return new Listing<>(PageSources.listTransactions(this, ""));
     }
 
     /** Returns the latest version, which includes every commit acknowledged before this call (P1). */
@@ -112,6 +195,23 @@ public final class Database {
 
     <T> Call<T> startMutation(Request.Builder request, Function<Response, T> decoder) {
         return dispatcher.startMutation(request.setDatabase(name), decoder);
+    }
+
+    Dispatcher getDispatcher() {
+        return dispatcher;
+    }
+
+    private Call<TransactionInfo> startGetTransaction(String id) {
+        return startRead(
+                Request.newBuilder()
+                        .setGetTransaction(GetTransaction.newBuilder().setId(id)),
+                TransactionInfo::fromResponse);
+    }
+
+    private Call<TransactionInfo> startAbortTransaction(String id) {
+        Request.Builder request = Request.newBuilder();
+        request.getAbortTransactionBuilder().getTransactionBuilder().setId(id);
+        return startMutation(request, TransactionInfo::fromResponse);
     }
 
     private Call<Snapshot> startGetSnapshot(GetSnapshot.Builder selector) {

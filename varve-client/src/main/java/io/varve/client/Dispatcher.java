@@ -4,6 +4,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.RequestValidator;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
@@ -38,6 +39,7 @@ final class Dispatcher {
     private final Poller poller;
     private final Router router;
     private final RetryPolicy retryPolicy;
+    private final StagingBudget stagingBudget;
     private final LogPositionFetcher logPositionFetcher;
     private final ClientCounters.Recorder counters = new ClientCounters.Recorder();
     private final AtomicLong pendingBytes = new AtomicLong();
@@ -53,10 +55,20 @@ final class Dispatcher {
         poller = new Poller(environment);
         router = new Router(shardMap, transport, options.readFallback(), poller, eventLoop);
         retryPolicy = new RetryPolicy(environment);
+        // The other half stays available to commits and reads.
+        stagingBudget = new StagingBudget(options.maxPendingBytes() / 2);
         logPositionFetcher = new LogPositionFetcher(shardMap, eventLoop, this::sendWithRetries);
     }
 
+    <T> Call<T> newCall(Call.Operation operation, Function<Response, T> decoder) {
+        return new Call<>(operation, decoder, callbackExecutor);
+    }
+
     <T> Call<T> startRead(Request request, Function<Response, T> decoder) {
+        return newCall(startReadOperation(request), decoder);
+    }
+
+    Call.Operation startReadOperation(Request request) {
         RetryLoop retryLoop = newRetryLoop(request, computeDeadline());
         Response localFailure = admitCall(request, retryLoop.getResponse());
         if (localFailure == null) {
@@ -64,16 +76,21 @@ final class Dispatcher {
         } else {
             retryLoop.finish(localFailure);
         }
-        return new Call<>(new ReadOperation(request, retryLoop), decoder, callbackExecutor);
+        return new ReadOperation(request, retryLoop);
     }
 
     /** Starts a mutation, under a new request id unless {@code builder} has the caller's. */
     <T> Call<T> startMutation(Request.Builder builder, Function<Response, T> decoder) {
+        return newCall(startMutationOperation(builder, null), decoder);
+    }
+
+    /** {@code localFailure} is the caller's reason, if any, why the request must not be sent. */
+    Call.Operation startMutationOperation(Request.Builder builder, @Nullable Response localFailure) {
         boolean hasCallerId = !builder.getRequestId().isEmpty();
         Request request = (hasCallerId ? builder : builder.setRequestId(generateRequestId())).build();
         MutationOperation operation = new MutationOperation(this, request, hasCallerId);
-        operation.start(admitCall(request, operation.getResponse()));
-        return new Call<>(operation, decoder, callbackExecutor);
+        operation.start(localFailure == null ? admitCall(request, operation.getResponse()) : localFailure);
+        return operation;
     }
 
     /** Reserves memory for {@code request} until {@code response} completes, or returns why it must not be sent. */
@@ -86,7 +103,7 @@ final class Dispatcher {
         long byteCount = (long) request.getSerializedSize() + CALL_OVERHEAD_BYTES;
         long previousBytes = pendingBytes.getAndAdd(byteCount);
         response.thenRun(() -> pendingBytes.addAndGet(-byteCount));
-        if (previousBytes >= options.maxPendingBytes()) {
+        if (previousBytes >= options.maxPendingBytes() && !Requests.hasReservedCapacity(request)) {
             return Failures.newResponse(
                     FailureCode.OVERLOADED,
                     "Pending calls of this client hold " + previousBytes + " bytes; maxPendingBytes is "
@@ -159,6 +176,14 @@ final class Dispatcher {
 
     Duration getTimeout() {
         return options.timeout();
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    StagingBudget getStagingBudget() {
+        return stagingBudget;
     }
 
     Poller getPoller() {

@@ -11,8 +11,10 @@ import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.ListTables;
+import io.varve.protocol.v1.ListTransactions;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TablePage;
+import io.varve.protocol.v1.TransactionPage;
 import java.util.List;
 import java.util.function.Function;
 
@@ -61,6 +63,21 @@ final class PageSources {
                             versions,
                             page.getHasMore(),
                             last -> listHistory(database, continueAfter(query, last.version())));
+                });
+    }
+
+    static PageSource<TransactionInfo> listTransactions(Database database, String afterId) {
+        return limit -> database.startRead(
+                Request.newBuilder()
+                        .setListTransactions(ListTransactions.newBuilder()
+                                .setAfterId(afterId)
+                                .setLimit(limit)),
+                response -> {
+                    TransactionPage page = response.getTransactionPage();
+                    return newPage(
+                            Lists.transform(page.getTransactionsList(), TransactionInfo::fromDescriptor),
+                            page.getHasMore(),
+                            last -> listTransactions(database, last.id()));
                 });
     }
 

@@ -14,7 +14,7 @@ public class RejectedException extends VarveException {
     static RejectedException fromFailure(Failure failure) {
         return switch (failure.getCode()) {
             case VERSION_CONFLICT, METADATA_CONFLICT -> new VersionConflictException(failure);
-            case DATABASE_NOT_FOUND, TABLE_NOT_FOUND, BLOCK_NOT_FOUND, VERSION_NOT_FOUND ->
+            case DATABASE_NOT_FOUND, TABLE_NOT_FOUND, BLOCK_NOT_FOUND, VERSION_NOT_FOUND, TRANSACTION_NOT_FOUND ->
                 new NotFoundException(failure);
             case INVALID_ARGUMENT -> new InvalidRequestException(failure);
             default ->

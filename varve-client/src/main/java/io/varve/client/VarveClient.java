@@ -258,7 +258,8 @@ public final class VarveClient implements AutoCloseable {
             }
             Environment clientEnvironment = environment;
             if (clientEnvironment == null) {
-                SystemEnvironment systemEnvironment = new SystemEnvironment("varve-client", 1, 1);
+                SystemEnvironment systemEnvironment = new SystemEnvironment(
+                        "varve-client", 1, Runtime.getRuntime().availableProcessors());
                 closeActions.add(systemEnvironment::close);
                 clientEnvironment = systemEnvironment;
             }

@@ -13,6 +13,7 @@ import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.NewBlock;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 
@@ -67,6 +68,17 @@ public final class BlockCodec {
     /** Returns the XXH3-128 hash of {@code content}. */
     public static ByteString hashContent(byte[] content) {
         return encodeHash(Hashing.xxh3_128().hashBytesTo128Bits(content));
+    }
+
+    /** Returns the digest of a sequence of blocks after appending {@code blocks}. An empty sequence has an empty digest. */
+    public static ByteString extendDigest(ByteString digest, List<NewBlock> blocks) {
+        ByteString extended = digest;
+        for (NewBlock block : blocks) {
+            extended = extended.isEmpty()
+                    ? block.getContentHash()
+                    : hashContent(extended.concat(block.getContentHash()).toByteArray());
+        }
+        return extended;
     }
 
     /** Returns the big-endian bytes of {@code hash}. */

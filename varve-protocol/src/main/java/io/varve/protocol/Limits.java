@@ -19,5 +19,14 @@ public final class Limits {
     public static final int MAX_REQUEST_BYTES = 64 << 20;
     public static final int MAX_PAGE_ENTRIES = 1000;
 
+    public static final int MAX_BLOCKS_PER_BATCH = 1000;
+
+    /** Counts the descriptors and the metadata of a transaction's staged blocks, and not their content. */
+    public static final int MAX_JOURNAL_BYTES = 64 << 20;
+
+    public static final int MIN_LEASE_MILLIS = 1000;
+    public static final int DEFAULT_LEASE_MILLIS = 30_000;
+    public static final int MAX_LEASE_MILLIS = 3_600_000;
+
     private Limits() {}
 }

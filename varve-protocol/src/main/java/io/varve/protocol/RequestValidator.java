@@ -46,6 +46,7 @@ public final class RequestValidator {
                         "after_database", request.getListDatabases().getAfterDatabase());
             default -> {}
         }
+        TransactionValidator.validateRequest(request);
         validateChanges(Requests.getChanges(request), request.getInternal().getUploadsCount() > 0);
         if (!request.hasInternal()) {
             checkLimit("Request size in bytes", request.getSerializedSize(), Limits.MAX_REQUEST_BYTES);
@@ -105,7 +106,9 @@ public final class RequestValidator {
             validateChange(change);
             checkArgument(tables.add(change.getTable()), "Table '%s' has more than one change", change.getTable());
             change.getAddedBlocksList().forEach(block -> validateBlock(block, isUploaded));
-            blockCount += change.getAddedBlocksCount() + change.getRemovedBlockIdsCount();
+            checkLimit("Staged block count", change.getStagedBlockCount(), Limits.MAX_BLOCKS_PER_COMMIT);
+            blockCount +=
+                    change.getStagedBlockCount() + change.getAddedBlocksCount() + change.getRemovedBlockIdsCount();
         }
         checkLimit("Block count", blockCount, Limits.MAX_BLOCKS_PER_COMMIT);
     }
@@ -149,7 +152,7 @@ public final class RequestValidator {
                 BlockCodec.HASH_BYTES);
     }
 
-    private static void checkLimit(String subject, int unsignedValue, int limit) {
+    static void checkLimit(String subject, int unsignedValue, int limit) {
         if (Integer.compareUnsigned(unsignedValue, limit) > 0) {
             throw new IllegalArgumentException(
                     subject + " is " + Integer.toUnsignedString(unsignedValue) + "; the limit is " + limit);

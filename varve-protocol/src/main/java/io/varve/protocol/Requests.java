@@ -29,11 +29,28 @@ public final class Requests {
     public static Kind getKind(Request request) {
         return switch (request.getOperationCase()) {
             case COMMIT, CREATE_DATABASE, DROP_DATABASE, RESOLVE -> Kind.MUTATION;
+            case BEGIN_TRANSACTION,
+                    STAGE_BATCH,
+                    RENEW_TRANSACTION,
+                    ROLLBACK_TRANSACTION,
+                    RESUME_TRANSACTION,
+                    ABORT_TRANSACTION -> Kind.MUTATION;
+            case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
             case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->
                 Kind.READ;
             case GET_CLUSTER_STATUS, PEER, OPERATION_NOT_SET -> Kind.NODE;
         };
+    }
+
+    /** Returns whether {@code request} must be admitted under overload, because it keeps a lease or ends other work. */
+    public static boolean hasReservedCapacity(Request request) {
+        return request.hasResolve() || request.hasRenewTransaction() || request.hasAbortTransaction();
+    }
+
+    /** Returns whether the blocks of {@code request} may travel in a log segment. Staged blocks never do. */
+    public static boolean fitsInline(Request request, long inlineCommitBytes) {
+        return countBlockBytes(request) <= (request.hasStageBatch() ? 0 : inlineCommitBytes);
     }
 
     /** Returns the shard of {@code database}. The function is part of the storage format. */
@@ -54,7 +71,9 @@ public final class Requests {
 
     /** Returns the table changes of {@code request}, which hold every block that it carries. */
     public static List<TableChange> getChanges(Request request) {
-        return request.getCommit().getChangesList();
+        return request.hasStageBatch()
+                ? request.getStageBatch().getBatch().getChangesList()
+                : request.getCommit().getChangesList();
     }
 
     /** Returns the compressed size of the blocks that {@code request} carries. */
@@ -71,8 +90,11 @@ public final class Requests {
     /** Returns a copy of {@code request} with {@code mapper} applied to each block, in order. */
     public static Request.Builder mapBlocks(Request request, UnaryOperator<NewBlock> mapper) {
         Request.Builder builder = request.toBuilder();
-        if (request.hasCommit()) {
-            for (TableChange.Builder change : builder.getCommitBuilder().getChangesBuilderList()) {
+        if (!getChanges(request).isEmpty()) {
+            List<TableChange.Builder> changes = request.hasStageBatch()
+                    ? builder.getStageBatchBuilder().getBatchBuilder().getChangesBuilderList()
+                    : builder.getCommitBuilder().getChangesBuilderList();
+            for (TableChange.Builder change : changes) {
                 for (int index = 0; index < change.getAddedBlocksCount(); index++) {
                     change.setAddedBlocks(index, mapper.apply(change.getAddedBlocks(index)));
                 }

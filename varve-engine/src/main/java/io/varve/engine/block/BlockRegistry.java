@@ -5,6 +5,7 @@ import io.varve.engine.format.ObjectEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
+import io.varve.engine.reclaim.SweepSchedule;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
@@ -30,8 +31,8 @@ public final class BlockRegistry {
     public static List<BlockLocation> registerBlocks(Decision decision, Request request) {
         List<BlockLocation> locations = new ArrayList<>();
         if (request.getInternal().getUploadsCount() > 0) {
-            request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload, locations));
-            return locations;
+            request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload));
+            return locateBlocks(request.getInternal().getUploadsList());
         }
         for (TableChange change : Requests.getChanges(request)) {
             for (NewBlock block : change.getAddedBlocksList()) {
@@ -58,7 +59,13 @@ public final class BlockRegistry {
         return view.get(Family.OBJECTS, Keys.encode(name)) != null;
     }
 
-    private static void registerUpload(Decision decision, UploadedObject upload, List<BlockLocation> locations) {
+    /** Removes the last reference to the object {@code name}, and queues its deletion. */
+    public static void releaseObject(Decision decision, String name) {
+        decision.getBatch().delete(Family.OBJECTS, Keys.encode(name));
+        SweepSchedule.addSingleSweep(decision, name.substring(0, name.lastIndexOf('/') + 1));
+    }
+
+    private static void registerUpload(Decision decision, UploadedObject upload) {
         long horizon = ShardCounter.UPLOAD_HORIZON.get(decision.getView());
         if (upload.getGeneration() < horizon) {
             throw new FailureException(
@@ -66,15 +73,23 @@ public final class BlockRegistry {
                     "Upload generation " + upload.getGeneration() + " is below the horizon " + horizon);
         }
         registerObject(decision.getBatch(), upload.getObject(), upload.getBlockSizesList());
-        long offset = 0;
-        for (int index = 0; index < upload.getBlockSizesCount(); index++) {
-            locations.add(BlockLocation.newBuilder()
-                    .setObject(upload.getObject())
-                    .setOffset(offset)
-                    .setSize(upload.getBlockSizes(index))
-                    .setChecksum(upload.getBlockChecksums(index))
-                    .build());
-            offset += upload.getBlockSizes(index);
+    }
+
+    /** Returns the locations of the blocks that {@code uploads} hold, in order. */
+    public static List<BlockLocation> locateBlocks(List<UploadedObject> uploads) {
+        List<BlockLocation> locations = new ArrayList<>();
+        for (UploadedObject upload : uploads) {
+            long offset = 0;
+            for (int index = 0; index < upload.getBlockSizesCount(); index++) {
+                locations.add(BlockLocation.newBuilder()
+                        .setObject(upload.getObject())
+                        .setOffset(offset)
+                        .setSize(upload.getBlockSizes(index))
+                        .setChecksum(upload.getBlockChecksums(index))
+                        .build());
+                offset += upload.getBlockSizes(index);
+            }
         }
+        return locations;
     }
 }

@@ -21,6 +21,12 @@ public enum Family {
     OBJECTS(10, Access.RANGE),
     /** The seal slot of each ended epoch. */
     SEALS(11, Access.RANGE),
+    OPEN_TRANSACTIONS(20, Access.RESIDENT),
+    CLOSED_TRANSACTIONS(21, Access.RANGE),
+    /** The staged batches of each transaction. */
+    JOURNALS(22, Access.RANGE_AND_POINT),
+    /** The transactions to expire, clean up or forget, by due time. */
+    TRANSACTION_TIMERS(23, Access.RANGE),
     /** The key prefixes to sweep, by due time. */
     SWEEPS(12, Access.RANGE);
 

@@ -6,18 +6,21 @@ import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Commit;
-import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.StageBatch;
 import io.varve.protocol.v1.TableChange;
+import java.util.Comparator;
 
-/** Digests of requests. Neither depends on how blocks were compressed or uploaded. Part of the storage format. */
-final class RequestDigests {
+/** Digests of requests. Neither depends on how blocks were compressed, staged or uploaded. Part of the storage format. */
+public final class RequestDigests {
     private RequestDigests() {}
 
     /** Digests what a job does: its tables, block content and removals. */
-    static ByteString digestContent(Request request) {
+    public static ByteString digestContent(Request request) {
         HashStream128 stream = Hashing.murmur3_128().hashStream();
-        Requests.getChanges(request).forEach(change -> putContent(stream, change));
+        Requests.getChanges(request).stream()
+                .sorted(Comparator.comparing(TableChange::getTable))
+                .forEachOrdered(change -> putContent(stream, change));
         return BlockCodec.encodeHash(stream.get());
     }
 
@@ -36,6 +39,10 @@ final class RequestDigests {
             Commit commit = request.getCommit();
             stream.putBoolean(commit.hasExpectedVersion()).putLong(commit.getExpectedVersion());
             stream.putByteArray(commit.getTablesUnchanged().toByteArray()).putString(commit.getMessage());
+        } else if (request.hasStageBatch()) {
+            StageBatch stage = request.getStageBatch();
+            stream.putByteArray(stage.getTransaction().toByteArray())
+                    .putInt(stage.getBatch().getIndex());
         } else {
             stream.putByteArray(request.toBuilder()
                     .clearRequestId()
@@ -51,10 +58,9 @@ final class RequestDigests {
         stream.putString(change.getTable()).putBoolean(change.getTruncate()).putBoolean(change.getDrop());
         stream.putBoolean(change.hasMetadata())
                 .putByteArray(change.getMetadata().toByteArray());
-        for (NewBlock block : change.getAddedBlocksList()) {
-            stream.putBytes(block.getContentHash().toByteArray());
-        }
-        stream.putInt(change.getAddedBlocksCount());
+        stream.putByteArray(BlockCodec.extendDigest(change.getStagedDigest(), change.getAddedBlocksList())
+                .toByteArray());
+        stream.putInt(change.getStagedBlockCount() + change.getAddedBlocksCount());
         change.getRemovedBlockIdsList().forEach(stream::putLong);
         stream.putInt(change.getRemovedBlockIdsCount());
     }

@@ -43,7 +43,7 @@ public final class RequestLedger {
     }
 
     /** Returns whether the ledger still holds every outcome with the issue time of {@code id}. */
-    static boolean isCovered(IndexView view, RequestId id) {
+    public static boolean isCovered(IndexView view, RequestId id) {
         return id.getIssueTimeMillis() >= ShardCounter.LEDGER_HORIZON.get(view);
     }
 

@@ -37,17 +37,22 @@ public final class Committer {
     private final long version;
     private long nextBlockId;
 
-    private Committer(Decision decision, String name) {
+    private Committer(Decision decision, String name, DatabaseEntry database) {
         this.decision = decision;
         this.view = decision.getView();
         this.name = name;
-        this.database = Databases.getDatabase(view, name);
+        this.database = database;
         this.version = database.getVersion() + 1;
         this.nextBlockId = database.getNextBlockId();
     }
 
     public static Response decideCommit(Decision decision, Request request) {
-        Committer committer = new Committer(decision, request.getDatabase());
+        return decideCommit(decision, request, Databases.getDatabase(decision.getView(), request.getDatabase()));
+    }
+
+    /** Commits on {@code database}. Staged blocks get their ids here, and their entries from the caller. */
+    static Response decideCommit(Decision decision, Request request, DatabaseEntry database) {
+        Committer committer = new Committer(decision, request.getDatabase(), database);
         committer.checkPreconditions(request.getCommit());
         return committer.writeVersion(
                 request,
@@ -109,7 +114,7 @@ public final class Committer {
         TableDelta delta = TableDelta.newBuilder()
                 .setTable(change.getTable())
                 .setFirstBlockId(nextBlockId)
-                .setAddedBlockCount(change.getAddedBlocksCount())
+                .setAddedBlockCount(change.getStagedBlockCount() + change.getAddedBlocksCount())
                 .addAllRemovedBlockIds(change.getRemovedBlockIdsList())
                 .setCreated(!exists)
                 .setTruncated(change.getTruncate())
@@ -123,8 +128,9 @@ public final class Committer {
         if (delta.getCreated() || delta.getTruncated() || delta.getDropped() || delta.getMetadataChanged()) {
             redefineTable(change, delta, tableKey, head);
         }
+        nextBlockId += change.getStagedBlockCount();
         for (NewBlock block : change.getAddedBlocksList()) {
-            addBlock(tableKey, block, locations.next());
+            putBlock(decision, tableKey, nextBlockId++, version, block, locations.next());
         }
         Tables.HEADS.put(
                 decision.getBatch(), tableKey, head.setChangedVersion(version).build());
@@ -160,7 +166,7 @@ public final class Committer {
         for (long blockId : change.getRemovedBlockIdsList()) {
             byte[] key = Keys.append(tableKey, blockId);
             ByteString block = view.get(Family.BLOCKS, key);
-            if (block == null || blockId < firstBlockId) {
+            if (block == null || blockId < firstBlockId || blockId >= StagedCommitter.getFirstUncommittedId(database)) {
                 throw Blocks.newNotFoundException(change.getTable(), blockId, database.getVersion());
             }
             decision.getBatch().delete(Family.BLOCKS, key);
@@ -168,8 +174,8 @@ public final class Committer {
         }
     }
 
-    private void addBlock(byte[] tableKey, NewBlock block, BlockLocation location) {
-        long blockId = nextBlockId++;
+    static void putBlock(
+            Decision decision, byte[] tableKey, long blockId, long version, NewBlock block, BlockLocation location) {
         BlockDescriptor.Builder descriptor = BlockDescriptor.newBuilder()
                 .setId(blockId)
                 .setAddedVersion(version)

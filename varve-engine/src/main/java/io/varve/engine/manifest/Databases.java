@@ -87,6 +87,7 @@ public final class Databases {
     /** Makes the version of {@code database} its head, with {@code manifest}. */
     static CommitReceipt.Builder publishVersion(
             Decision decision, Request request, DatabaseEntry.Builder database, Manifest.Builder manifest) {
+        StagedCommitter.discardPreparedCommit(decision, request.getDatabase(), database);
         // Commit times never decrease, so that a search by time is well defined under clock skew.
         long timeMillis = Math.max(database.getCommitTimeMs(), decision.getWallTimeMillis());
         putDatabase(decision, request.getDatabase(), database.setCommitTimeMs(timeMillis));
@@ -106,7 +107,7 @@ public final class Databases {
                 .setRequestId(request.getRequestId());
     }
 
-    private static void putDatabase(Decision decision, String name, DatabaseEntry.Builder database) {
+    static void putDatabase(Decision decision, String name, DatabaseEntry.Builder database) {
         DATABASES.put(
                 decision.getBatch(),
                 Keys.encode(name),

@@ -24,6 +24,9 @@ public final class SweepSchedule {
 
     private static final int MAX_DUE_SWEEPS = 64;
 
+    /** Single sweeps of a directory that are queued within this time share one entry. */
+    private static final long SINGLE_SWEEP_WINDOW_MILLIS = 5000;
+
     private SweepSchedule() {}
 
     /** Makes {@code directory} due at the shard time {@code dueMillis}. */
@@ -33,6 +36,16 @@ public final class SweepSchedule {
                 new Sweep(
                         dueMillis,
                         SweepEntry.newBuilder().setDirectory(directory).build()));
+    }
+
+    /** Queues one more sweep of {@code directory}. It is due in the future, so no running sweep has the same entry. */
+    public static void addSingleSweep(Decision decision, String directory) {
+        long dueMillis = (decision.getShardTimeMillis() / SINGLE_SWEEP_WINDOW_MILLIS + 1) * SINGLE_SWEEP_WINDOW_MILLIS;
+        SweepEntry lastSweep = SweepEntry.newBuilder()
+                .setDirectory(directory)
+                .setSweepCount(MAX_SWEEP_COUNT)
+                .build();
+        putSweep(decision.getBatch(), new Sweep(dueMillis, lastSweep));
     }
 
     static List<Sweep> findDueSweeps(Decision decision) {
@@ -67,7 +80,7 @@ public final class SweepSchedule {
 
     record Sweep(long dueMillis, SweepEntry entry) {
         private byte[] encodeKey() {
-            return Keys.append(Keys.encode(dueMillis), entry.getDirectory());
+            return Keys.append(Keys.append(Keys.encode(dueMillis), entry.getDirectory()), entry.getSweepCount());
         }
     }
 }

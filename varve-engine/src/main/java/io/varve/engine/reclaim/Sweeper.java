@@ -81,9 +81,10 @@ public final class Sweeper {
                 names -> stateMachine
                         .decide(decision -> names.stream()
                                 .filter(name -> LogRetention.isGarbage(
-                                        decision.getView(),
-                                        checkpoints.getRoot().checkpoint(),
-                                        name))
+                                                decision.getView(),
+                                                checkpoints.getRoot().checkpoint(),
+                                                name)
+                                        || UploadGenerations.isGarbage(decision.getView(), name))
                                 .toList())
                         .thenCompose(this::deleteNames));
     }

@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Request;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,8 +17,9 @@ final class Admission {
     /** Admits a request while its database holds less than is free, so that a flood leaves room for other databases. */
     boolean tryAcquire(Request request) {
         long freeBytes = CAPACITY_BYTES - totalBytes;
-        long thresholdBytes =
-                request.hasResolve() ? -RESERVED_BYTES : bytesByDatabase.getOrDefault(request.getDatabase(), 0L);
+        long thresholdBytes = Requests.hasReservedCapacity(request)
+                ? -RESERVED_BYTES
+                : bytesByDatabase.getOrDefault(request.getDatabase(), 0L);
         if (thresholdBytes >= freeBytes) {
             return false;
         }

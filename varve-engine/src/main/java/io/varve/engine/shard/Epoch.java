@@ -53,14 +53,15 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private volatile Progress progress;
     private @Nullable LeadershipLostException endCause;
 
-    Epoch(ShardLog log, LogPosition start, Index index, ShardClock clock, Listener listener) {
+    Epoch(ShardLog log, LogPosition start, Index index, long startTimeMillis, Listener listener) {
         this.id = start.epoch();
         this.log = log;
         this.index = index;
-        this.clock = clock;
+
         this.listener = listener;
         this.progress = new Progress(start.sequence(), OptionalLong.empty());
         this.writer = new LogWriter(log, start, this);
+        this.clock = new ShardClock(log.store().getEnvironment(), startTimeMillis, writer::getOldestWriteNanos);
         this.leadershipBarrier = SharedBarrier.newPipelinedBarrier(log.store(), this::checkRootEpoch);
     }
 
@@ -93,6 +94,14 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         WriteBatch batch = new WriteBatch();
         seals.forEach(seal -> LogRetention.recordSeal(batch, seal.position(), clock.getTimeMillis()));
         applyBatch(batch, List.of());
+    }
+
+    void saveClock() {
+        if (endCause == null) {
+            WriteBatch batch = new WriteBatch();
+            ShardCounter.CLOCK.set(batch, clock.getTimeMillis());
+            applyBatch(batch, List.of());
+        }
     }
 
     /** Waits until the records appended so far, up to {@code logPosition}, are durable (R3). */
@@ -151,6 +160,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     @Override
     public void onDurable(LogEntry.Segment segment) {
+        clock.recordWriteProgress();
         publishProgress();
         listener.onSegmentDurable(segment);
     }
@@ -188,6 +198,10 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     Environment getEnvironment() {
         return log.store().getEnvironment();
+    }
+
+    ShardClock getClock() {
+        return clock;
     }
 
     ShardLog getLog() {

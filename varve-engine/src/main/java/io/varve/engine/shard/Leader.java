@@ -2,14 +2,16 @@ package io.varve.engine.shard;
 
 import io.varve.engine.index.IndexView;
 import io.varve.engine.log.Root;
+import io.varve.engine.reclaim.UploadGenerations;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
+import io.varve.engine.state.IncompleteCommitException;
 import io.varve.engine.state.Query;
-import io.varve.engine.state.ShardCounter;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -25,12 +27,18 @@ final class Leader {
 
     private final Epoch epoch;
     private final Maintenance maintenance;
+    private final UploadGenerations uploadGenerations;
+    private final CommitStepper commitStepper;
     private final Admission admission = new Admission();
     private final int inlineCommitBytes;
 
     Leader(Epoch epoch, Root root, EngineOptions options) {
         this.epoch = epoch;
-        this.maintenance = new Maintenance(epoch, root, options);
+        this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
+        this.commitStepper = new CommitStepper(
+                epoch.getLog().store().getEventLoop(),
+                request -> epoch.readState(view -> evaluateRequest(view, request, true)));
+        this.maintenance = new Maintenance(epoch, root, options, uploadGenerations);
         this.inlineCommitBytes = options.inlineCommitBytes();
     }
 
@@ -38,11 +46,13 @@ final class Leader {
     void executeRequest(Request request, CompletableFuture<Response> reply) {
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         long blockBytes = Requests.countBlockBytes(request);
-        if (blockBytes > inlineCommitBytes
+        if (!Requests.fitsInline(request, inlineCommitBytes)
                 || (blockBytes > 0 && epoch.getWriter().getPendingBlockBytes() > MAX_PENDING_INLINE_BYTES)) {
             reply.complete(Failures.newResponse(
                     FailureCode.UPLOAD_REQUIRED, blockBytes + " block bytes exceed the inline budget"));
-        } else if ((isMutation && epoch.getIndex().getMemoryTableBytes() > MAX_MEMORY_TABLE_BYTES)
+        } else if ((isMutation
+                        && epoch.getIndex().getMemoryTableBytes() > MAX_MEMORY_TABLE_BYTES
+                        && !Requests.hasReservedCapacity(request))
                 || !admission.tryAcquire(request)) {
             Failure.Builder failure = Failures.newFailure(
                     FailureCode.OVERLOADED, "Shard " + epoch.getLog().shard() + " is overloaded");
@@ -66,7 +76,7 @@ final class Leader {
     private CompletableFuture<Response> evaluateRequest(IndexView view, Request request, boolean isMutation) {
         try {
             if (request.hasGetLogPosition()) {
-                return CompletableFuture.completedFuture(describeLog(view));
+                return CompletableFuture.completedFuture(describeLog(view, request.getGetLogPosition()));
             }
             return isMutation ? decideMutation(view, request) : answerQuery(view, request);
         } catch (FailureException e) {
@@ -75,23 +85,32 @@ final class Leader {
     }
 
     private CompletableFuture<Response> decideMutation(IndexView view, Request request) {
+        if (commitStepper.mustWait(request)) {
+            return commitStepper.enqueueCommit(request);
+        }
         Decision decision = epoch.newDecision(view);
-        Response response = Operations.decideMutation(decision, request);
+        Response response;
+        try {
+            response = Operations.decideMutation(decision, request);
+        } catch (IncompleteCommitException e) {
+            epoch.applyDecision(decision);
+            return commitStepper.scheduleNextStep(request);
+        }
         epoch.applyDecision(decision);
         // A durable record proves leadership. An answer without one, such as a replay, needs the root read.
         return releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());
     }
 
     private CompletableFuture<Response> answerQuery(IndexView view, Request request) {
-        Query query = new Query(view);
+        Query query = new Query(view, epoch.getClock().getTimeMillis());
         Response response = Operations.answerQuery(query, request);
         return releaseResponse(response, query.getRequiredPosition(), query.requiresLatest());
     }
 
-    private Response describeLog(IndexView view) {
+    private Response describeLog(IndexView view, GetLogPosition request) {
         LogStatus.Builder status = LogStatus.newBuilder()
                 .setLogPosition(epoch.getWriter().getDurableSequence())
-                .setUploadGeneration(ShardCounter.UPLOAD_GENERATION.get(view));
+                .setUploadGeneration(request.getForUpload() ? uploadGenerations.acquireGeneration(view) : 0);
         return Response.newBuilder().setLogStatus(status).build();
     }
 

@@ -8,6 +8,8 @@ import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.reclaim.Sweeper;
+import io.varve.engine.reclaim.UploadGenerations;
+import io.varve.engine.transaction.TransactionTimers;
 import io.varve.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,17 +17,19 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a leader's periodic work until its epoch ends: checkpoints, ledger trimming and sweeps. */
+/** Runs a leader's periodic work until its epoch ends: checkpoints, ledger trimming, lease expiry and sweeps. */
 final class Maintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
     private static final Duration MIN_CHECKPOINT_SPACING = Duration.ofSeconds(1);
     private static final Duration MAX_TRIM_INTERVAL = Duration.ofMinutes(10);
     private static final int TRIMS_PER_RETENTION = 4;
+    private static final Duration TIMER_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_CLOCK_SAVE_DELAY = Duration.ofSeconds(16);
 
     private final Epoch epoch;
     private final IndexWriter indexWriter;
 
-    Maintenance(Epoch epoch, Root root, EngineOptions options) {
+    Maintenance(Epoch epoch, Root root, EngineOptions options, UploadGenerations uploadGenerations) {
         this.epoch = epoch;
         this.indexWriter =
                 new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
@@ -39,12 +43,37 @@ final class Maintenance {
                 "ledger trim",
                 min(retention.dividedBy(TRIMS_PER_RETENTION), MAX_TRIM_INTERVAL),
                 () -> trimLedger(retention));
+        repeatTask(
+                "transaction timer",
+                TIMER_INTERVAL,
+                new TransactionTimers(epoch, epoch.getClock()::getGraceMillis, retention)::runDueTimers);
+        repeatTask("upload rotation", TIMER_INTERVAL, uploadGenerations::rotateIfDue);
+        tickClock();
+        saveClockAfter(ShardClock.TICK_INTERVAL);
         repeatTask("queued sweep", options.sweepInterval(), sweeper::sweepDueDirectories);
         repeatTask("checkpoint sweep", options.sweepInterval(), sweeper::sweepBehindCheckpoint);
     }
 
     void close() {
         indexWriter.close();
+    }
+
+    private void tickClock() {
+        if (!epoch.hasEnded()) {
+            epoch.getClock().advanceTime();
+            epoch.getLog().store().getEventLoop().schedule(ShardClock.TICK_INTERVAL.toNanos(), this::tickClock);
+        }
+    }
+
+    /** Saves the clock at doubling ages of the tenure. Otherwise repeated failovers would stop an idle shard's time. */
+    private void saveClockAfter(Duration delay) {
+        if (epoch.hasEnded() || delay.compareTo(MAX_CLOCK_SAVE_DELAY) > 0) {
+            return;
+        }
+        epoch.getLog().store().getEventLoop().schedule(delay.toNanos(), () -> {
+            epoch.saveClock();
+            saveClockAfter(delay.multipliedBy(2));
+        });
     }
 
     private CompletableFuture<Void> trimLedger(Duration retention) {

@@ -12,9 +12,12 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Query;
 import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.transaction.TransactionQueries;
+import io.varve.engine.transaction.Transactions;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.storage.StorageException;
@@ -28,16 +31,33 @@ final class Operations {
     private Operations() {}
 
     static Response decideMutation(Decision decision, Request request) {
-        return request.hasResolve()
-                ? Outcomes.resolveOutcome(decision, request)
-                : Deduplicator.executeOnce(decision, request, Operations::executeMutation);
+        if (request.hasResolve()) {
+            return Outcomes.resolveOutcome(decision, request);
+        }
+        Response response = Deduplicator.executeOnce(decision, request, Operations::executeMutation);
+        if (request.getCommit().hasTransaction() && response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
+            Transactions.fenceCommitAttempts(decision, request);
+        }
+        return response;
     }
 
     private static Response executeMutation(Decision decision, Request request) {
         return switch (request.getOperationCase()) {
-            case COMMIT -> Committer.decideCommit(decision, request);
+            case COMMIT ->
+                request.getCommit().hasTransaction()
+                        ? Transactions.commitTransaction(decision, request)
+                        : Committer.decideCommit(decision, request);
+            case BEGIN_TRANSACTION -> Transactions.beginTransaction(decision, request);
+            case STAGE_BATCH -> Transactions.stageBatch(decision, request);
+            case RENEW_TRANSACTION -> Transactions.renewTransaction(decision, request);
+            case ROLLBACK_TRANSACTION -> Transactions.rollBackTransaction(decision, request);
+            case RESUME_TRANSACTION -> Transactions.resumeTransaction(decision, request);
+            case ABORT_TRANSACTION -> Transactions.abortTransaction(decision, request);
             case CREATE_DATABASE -> Databases.createDatabase(decision, request);
-            case DROP_DATABASE -> Databases.dropDatabase(decision, request);
+            case DROP_DATABASE -> {
+                Transactions.abortAllTransactions(decision, request.getDatabase());
+                yield Databases.dropDatabase(decision, request);
+            }
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a mutation");
         };
     }
@@ -50,6 +70,9 @@ final class Operations {
             case LIST_BLOCKS -> Blocks.listBlocks(query, request);
             case READ_BLOCK -> Blocks.locateBlock(query, request);
             case LIST_DATABASES -> Databases.listDatabases(query, request);
+            case GET_TRANSACTION -> TransactionQueries.getTransaction(query, request);
+            case LIST_TRANSACTIONS -> TransactionQueries.listTransactions(query, request);
+            case LIST_BATCHES -> TransactionQueries.listBatches(query, request);
             case GET_OUTCOME -> Outcomes.getOutcome(query, request);
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a read");
         };

@@ -5,11 +5,22 @@ import io.varve.engine.index.IndexView;
 /** The input of one read, and the conditions that must hold before its answer is released. */
 public final class Query {
     private final IndexView view;
+    private final long leaderTimeMillis;
     private long requiredPosition;
     private boolean requiresLatest;
 
     public Query(IndexView view) {
+        this(view, 0);
+    }
+
+    public Query(IndexView view, long leaderTimeMillis) {
         this.view = view;
+        this.leaderTimeMillis = leaderTimeMillis;
+    }
+
+    /** Returns the shard clock. Without a leader, it stands at the time of the last segment. */
+    public long getShardTimeMillis() {
+        return Math.max(leaderTimeMillis, ShardCounter.CLOCK.get(view));
     }
 
     /** Returns the state, which on a leader includes records that are not durable yet. */

@@ -14,7 +14,9 @@ public enum ShardCounter {
     /** The generation under which nodes upload. */
     UPLOAD_GENERATION(3),
     /** The lowest generation that the leader still registers. */
-    UPLOAD_HORIZON(4);
+    UPLOAD_HORIZON(4),
+    /** The shard clock when the upload generation or the upload horizon last advanced. */
+    UPLOAD_ROTATION_TIME(5);
 
     private static final StateFamily<Counter> COUNTERS = new StateFamily<>(Family.SHARD, Counter.parser());
 

@@ -92,7 +92,8 @@ class FailoverTest {
         CompletableFuture<Leadership> takeover = candidate.startTakeover();
         environment.runFor(Duration.ofSeconds(1));
         IntStream.range(0, 50).forEach(index -> leader.execute(fixture.newCommit()));
-        environment.runFor(Duration.ofSeconds(15));
+        // The first sweep starts up to a quarter of its interval late, and the takeover times out after 20 s.
+        environment.runUntil(() -> fixture.listKeys("log/").size() < 40, Duration.ofSeconds(17));
         assertThat(fixture.listKeys("log/")).hasSizeLessThan(40);
 
         candidate.connection.releaseRequests();

@@ -25,6 +25,7 @@ import java.util.function.Function;
 /** Answers validated shard requests: locally, through the leader or from the store. Thread-safe. */
 public final class RequestRouter {
     private static final int MAX_UPLOAD_COUNT = 3;
+    private static final long RESERVED_BYTES = 16 << 20;
     /** A client may have waited for the leader already before it sent the read to this node. */
     private static final long REMOTE_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** A local leader reads the same store, so a hedge helps only while its writes or its takeover stall. */
@@ -39,6 +40,7 @@ public final class RequestRouter {
     /** Covers requests that are compressed, uploaded, held or forwarded. A local shard has its own admission. */
     private final ByteBudget budget;
 
+    private final ByteBudget reservedBudget = new ByteBudget("renew, abort and resolve requests", RESERVED_BYTES);
     private final long inlineCommitBytes;
 
     public RequestRouter(
@@ -89,6 +91,9 @@ public final class RequestRouter {
             return budget.runOperation(
                     request.getSerializedSize(),
                     () -> blockReader.resolveRead(route.getIndex(), () -> sendRead(route, request)));
+        }
+        if (Requests.hasReservedCapacity(request)) {
+            return reservedBudget.runOperation(request.getSerializedSize(), () -> sendToLeader(route, request));
         }
         if (route.getDestination().isLocal() && fitsInline(request)) {
             return executeLocally(route, request);
@@ -151,7 +156,7 @@ public final class RequestRouter {
         }
         Request generationRequest = Request.newBuilder()
                 .setDatabase(request.getDatabase())
-                .setGetLogPosition(GetLogPosition.getDefaultInstance())
+                .setGetLogPosition(GetLogPosition.newBuilder().setForUpload(true))
                 .build();
         return leaderCaller
                 .callLeader(route, generationRequest)
@@ -173,7 +178,7 @@ public final class RequestRouter {
     }
 
     private boolean fitsInline(Request request) {
-        return Requests.countBlockBytes(request) <= inlineCommitBytes;
+        return Requests.fitsInline(request, inlineCommitBytes);
     }
 
     private static boolean requiresUpload(Response response) {

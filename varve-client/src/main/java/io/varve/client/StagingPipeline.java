@@ -1,0 +1,114 @@
+package io.varve.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.Batch;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.StageBatch;
+import io.varve.protocol.v1.TransactionHandle;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Compresses and sends the batches that follow one savepoint, many at a time. A rollback replaces it. Thread-safe. */
+final class StagingPipeline {
+    /** Bounds the number of small batches in flight, each of which is a store write. */
+    private static final long MIN_BATCH_COST_BYTES = 512 << 10;
+
+    private final Database database;
+    private final Job job;
+    private final AtomicReference<Response> status = new AtomicReference<>(Response.getDefaultInstance());
+
+    // Guarded by this.
+    private BatchBuilder openBatch = new BatchBuilder();
+    private int batchCount;
+    private CompletableFuture<Savepoint> summary;
+    private CompletableFuture<Void> lastGrant = CompletableFuture.completedFuture(null);
+
+    StagingPipeline(Database database, Job job, Savepoint start) {
+        this.database = database;
+        this.job = job;
+        this.batchCount = start.getBatchCount();
+        this.summary = CompletableFuture.completedFuture(start);
+    }
+
+    synchronized void addBlock(BatchBuilder.RawBlock block, TransactionHandle handle) {
+        openBatch.addBlock(block);
+        if (openBatch.isFull()) {
+            endBatch(handle);
+        }
+    }
+
+    synchronized void endBatch(TransactionHandle handle) {
+        if (openBatch.isEmpty()) {
+            return;
+        }
+        BatchBuilder blocks = openBatch;
+        openBatch = new BatchBuilder();
+        int index = batchCount++;
+        Dispatcher dispatcher = database.getDispatcher();
+        long costBytes = Math.max(MIN_BATCH_COST_BYTES, blocks.getSizeBytes());
+        lastGrant = dispatcher.getStagingBudget().acquireBytes(costBytes);
+        CompletableFuture<Batch> answered = lastGrant
+                .thenComposeAsync(
+                        ignored -> sendBatch(blocks, index, handle),
+                        dispatcher.getEnvironment().getBackgroundExecutor())
+                .exceptionally(error -> {
+                    // The summary still counts the batch, so the leader refuses a commit without it.
+                    recordFailure(Failures.newResponse(
+                            FailureCode.INTERNAL,
+                            "Encoding batch " + index + " failed: " + Futures.unwrapCause(error)));
+                    return Batch.getDefaultInstance();
+                })
+                .whenComplete((batch, error) -> dispatcher.getStagingBudget().releaseBytes(costBytes));
+        summary = summary.thenCombine(answered, Savepoint::withBatch);
+    }
+
+    /** Completes when the client's staging budget covers every ended batch. */
+    synchronized CompletableFuture<Void> awaitCapacity() {
+        return lastGrant;
+    }
+
+    /** Completes when every ended batch is answered. The summary includes the batches that failed. */
+    synchronized CompletableFuture<Savepoint> awaitBatches() {
+        return summary;
+    }
+
+    /** Returns the first failure, or an empty response. */
+    Response getStatus() {
+        return requireNonNull(status.get());
+    }
+
+    /** Stops sending batches. Later ones are only hashed. */
+    void recordFailure(Response failure) {
+        status.compareAndSet(Response.getDefaultInstance(), failure);
+    }
+
+    /** Returns the batch without its data, once it is answered. */
+    private CompletableFuture<Batch> sendBatch(BatchBuilder blocks, int index, TransactionHandle handle) {
+        if (job.getExistingCommit().isPresent() || getStatus().hasFailure()) {
+            return CompletableFuture.completedFuture(blocks.encodeBatch(index, false));
+        }
+        Request.Builder request = Request.newBuilder()
+                .setDatabase(database.getName())
+                .setStageBatch(
+                        StageBatch.newBuilder().setTransaction(handle).setBatch(blocks.encodeBatch(index, true)));
+        Batch hashes = Requests.mapBlocks(
+                        request.build(), block -> block.toBuilder().clearData().build())
+                .getStageBatch()
+                .getBatch();
+        return database.getDispatcher()
+                .startMutationOperation(request, null)
+                .getResponse()
+                .thenApply(response -> {
+                    if (response.hasFailure()) {
+                        recordFailure(response);
+                    }
+                    return hashes;
+                });
+    }
+}

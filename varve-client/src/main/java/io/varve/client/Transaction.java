@@ -1,0 +1,347 @@
+package io.varve.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.varve.protocol.Failures;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RollbackTransaction;
+import io.varve.protocol.v1.TransactionDescriptor;
+import io.varve.protocol.v1.TransactionHandle;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/**
+ * Stages any amount of data in bounded memory, and commits it as one version. Readers see none of it before that. The
+ * client renews the lease until the transaction is committed, closed or detached.
+ *
+ * <p>Blocks are compressed and sent in the background, so a failure surfaces in a later call. It means that the blocks
+ * since the last savepoint may be missing: roll back to a savepoint, or close the transaction.
+ *
+ * <p>Thread-safe, but staging during a commit or a rollback throws {@link IllegalStateException}.
+ */
+public final class Transaction implements AutoCloseable {
+    private static final byte[] NO_METADATA = {};
+
+    private enum Phase {
+        OPEN,
+        COMMITTING,
+        ROLLING_BACK,
+        /** The result was replayed, maybe from another transaction, so this one may still need an abort. */
+        REPLAYED,
+        CLOSED
+    }
+
+    private final Database database;
+    private final TransactionOptions options;
+    private final Job job;
+    private final TransactionDescriptor descriptor;
+    private final LeaseRenewer renewer;
+
+    // Guarded by this.
+    private final NavigableMap<Integer, Savepoint> savepoints = new TreeMap<>();
+    private StagingPipeline pipeline;
+    private TransactionHandle handle;
+    private Phase phase = Phase.OPEN;
+
+    Transaction(Database database, TransactionOptions options, Job job, TransactionDescriptor descriptor) {
+        this.database = database;
+        this.options = options;
+        this.job = job;
+        this.descriptor = descriptor;
+        handle = TransactionHandle.newBuilder()
+                .setId(descriptor.getId())
+                .setOwner(descriptor.getOwner())
+                .setSequence((int) descriptor.getMinSequence())
+                .build();
+        pipeline = new StagingPipeline(database, job, new Savepoint());
+        renewer = new LeaseRenewer(database, handle, Duration.ofMillis(descriptor.getLeaseMs()));
+        renewer.start();
+    }
+
+    public String getId() {
+        return descriptor.getId();
+    }
+
+    /** Returns the value with which another process can {@linkplain Database#resumeTransaction resume}. */
+    public String getOwner() {
+        return descriptor.getOwner();
+    }
+
+    /** Returns the version at which the transaction began. It stays readable while the transaction is open. */
+    public long getBaseVersion() {
+        return descriptor.getBaseVersion();
+    }
+
+    /**
+     * Returns the commit that already holds the key or request id of the {@link TransactionOptions}. The job may then
+     * stop. If it continues, its blocks are hashed and not uploaded, and the commit compares them with that commit's.
+     */
+    public Optional<CommitResult> getExistingCommit() {
+        return job.getExistingCommit().map(receipt -> CommitResult.fromReceipt(receipt, true));
+    }
+
+    /** Appends a copy of {@code content} to {@code table}. It blocks only while too many bytes are in flight. */
+    public void stageBlock(String table, byte[] content) {
+        stageBlock(table, content, NO_METADATA);
+    }
+
+    /** Appends a block with opaque {@code metadata} that listings return, such as a row count. */
+    public void stageBlock(String table, byte[] content, byte[] metadata) {
+        startStage(table, content, metadata).awaitResult();
+    }
+
+    public CompletableFuture<Void> stageBlockAsync(String table, byte[] content) {
+        return stageBlockAsync(table, content, NO_METADATA);
+    }
+
+    /** Appends the block at once. Memory is bounded if the caller awaits the future before it stages the next. */
+    public CompletableFuture<Void> stageBlockAsync(String table, byte[] content, byte[] metadata) {
+        return startStage(table, content, metadata).toFuture();
+    }
+
+    /** Sends the buffered blocks as one batch, without waiting until they are durable. Full batches end by themselves. */
+    public void endBatch() {
+        startEndBatch().awaitResult();
+    }
+
+    public CompletableFuture<Void> endBatchAsync() {
+        return startEndBatch().toFuture();
+    }
+
+    /** Waits until all blocks staged so far are durable, and returns a savepoint that covers them. */
+    public Savepoint createSavepoint() {
+        return startSavepoint().awaitResult();
+    }
+
+    public CompletableFuture<Savepoint> createSavepointAsync() {
+        return startSavepoint().toFuture();
+    }
+
+    /** Discards the blocks and the savepoints that came after {@code savepoint}. After a failure it may be repeated. */
+    public void rollbackTo(Savepoint savepoint) {
+        startRollback(savepoint).awaitResult();
+    }
+
+    public CompletableFuture<Void> rollbackToAsync(Savepoint savepoint) {
+        return startRollback(savepoint).toFuture();
+    }
+
+    /** Renews the lease now, and returns the state on the cluster. The lease runs from no earlier than this call. */
+    public TransactionInfo renew() {
+        return database.startMutation(renewer.newRequest(), TransactionInfo::fromResponse)
+                .awaitResult();
+    }
+
+    public CompletableFuture<TransactionInfo> renewAsync() {
+        return database.startMutation(renewer.newRequest(), TransactionInfo::fromResponse)
+                .toFuture();
+    }
+
+    /**
+     * Returns a builder that commits the staged blocks together with its own changes and preconditions. A refused
+     * commit leaves the transaction open. An uncertain one may be repeated: a transaction commits at most once.
+     */
+    public CommitBuilder newCommit() {
+        CommitBuilder builder = new CommitBuilder(request -> CompositeOperation.startCall(
+                database, operation -> runCommit(operation, request), CommitResult::fromResponse));
+        Optional.ofNullable(options.idempotencyKey()).ifPresent(builder::idempotencyKey);
+        Optional.ofNullable(options.requestId()).ifPresent(builder::requestId);
+        return builder;
+    }
+
+    /** Commits the staged blocks without a precondition. It throws what {@link CommitBuilder#commit} does. */
+    public CommitResult commit() {
+        return newCommit().commit();
+    }
+
+    public CompletableFuture<CommitResult> commitAsync() {
+        return newCommit().commitAsync();
+    }
+
+    /**
+     * Ends the transaction, so that it never commits and its blocks are reclaimed.
+     *
+     * @throws AlreadyCommittedException if it has committed
+     */
+    public TransactionInfo abort() {
+        return startAbort().awaitResult();
+    }
+
+    public CompletableFuture<TransactionInfo> abortAsync() {
+        return startAbort().toFuture();
+    }
+
+    /** Stops renewing and sending, and leaves the transaction open until another process resumes it or it expires. */
+    public synchronized void detach() {
+        phase = Phase.CLOSED;
+        renewer.stop();
+        pipeline.recordFailure(Failures.newResponse(FailureCode.ABORTED, "Transaction " + getId() + " was closed"));
+    }
+
+    /** Aborts the transaction unless it is committed or detached. It throws nothing. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            if (phase == Phase.CLOSED) {
+                return;
+            }
+        }
+        try {
+            abort();
+        } catch (VarveException e) {
+            // Either the transaction is not this owner's to abort, or its lease now expires.
+        }
+    }
+
+    private Call<Void> startStage(String table, byte[] content, byte[] metadata) {
+        BatchBuilder.RawBlock block =
+                new BatchBuilder.RawBlock(requireNonNull(table), content.clone(), ByteString.copyFrom(metadata));
+        StagingPipeline current;
+        synchronized (this) {
+            current = getOpenPipeline();
+            current.addBlock(block, handle);
+        }
+        return startWait(current, current.awaitCapacity());
+    }
+
+    private Call<Void> startEndBatch() {
+        StagingPipeline current = endOpenBatch();
+        return startWait(current, current.awaitCapacity());
+    }
+
+    private Call<Savepoint> startSavepoint() {
+        StagingPipeline current = endOpenBatch();
+        return startWait(current, current.awaitBatches().thenApply(savepoint -> recordSavepoint(current, savepoint)));
+    }
+
+    /** Waits for {@code result}, and reports a staging failure unless the job is committed and needs no uploads. */
+    private <T> Call<T> startWait(StagingPipeline current, CompletableFuture<T> result) {
+        UnaryOperator<Response> ignoreIfCommitted = status ->
+                job.getExistingCommit().isPresent() && result.isDone() ? Response.getDefaultInstance() : status;
+        return CompositeOperation.startCall(
+                database,
+                operation -> operation
+                        .awaitResponse(result.thenApply(ignored -> current.getStatus()))
+                        .thenApply(ignoreIfCommitted)
+                        .thenCompose(status -> job.resolveFailure(operation, status))
+                        .thenApply(ignoreIfCommitted),
+                response -> result.join());
+    }
+
+    private Call<Void> startRollback(Savepoint savepoint) {
+        synchronized (this) {
+            checkArgument(
+                    savepoint.equals(savepoints.get(savepoint.getBatchCount())),
+                    "The savepoint after %s batches was rolled back or belongs to another transaction",
+                    savepoint.getBatchCount());
+        }
+        return CompositeOperation.startCall(database, operation -> runRollback(operation, savepoint), response -> null);
+    }
+
+    /** Does not wait for the batches in flight, because the rollback fences them. */
+    CompletableFuture<Response> runRollback(CompositeOperation operation, Savepoint savepoint) {
+        RollbackTransaction.Builder rollback =
+                RollbackTransaction.newBuilder().setBatchCount(savepoint.getBatchCount());
+        StagingPipeline replacement = new StagingPipeline(database, job, savepoint);
+        synchronized (this) {
+            getOpenPipeline()
+                    .recordFailure(
+                            Failures.newResponse(FailureCode.ABORTED, "Transaction " + getId() + " was rolled back"));
+            rollback.setTransaction(enterPhase(Phase.ROLLING_BACK));
+            savepoints.tailMap(savepoint.getBatchCount(), false).clear();
+            pipeline = replacement;
+        }
+        return operation
+                .sendMutation(Request.newBuilder().setRollbackTransaction(rollback))
+                .thenApply(response -> {
+                    if (response.hasFailure()) {
+                        replacement.recordFailure(response);
+                    }
+                    leavePhase(Phase.OPEN);
+                    return response;
+                });
+    }
+
+    /** Sends the commit after a staging failure too: only the leader knows the journal, the key and the request id. */
+    private CompletableFuture<Response> runCommit(CompositeOperation operation, Request.Builder request) {
+        StagingPipeline current;
+        synchronized (this) {
+            current = endOpenBatch();
+            request.getCommitBuilder().setTransaction(enterPhase(Phase.COMMITTING));
+        }
+        CompletableFuture<Savepoint> summary = current.awaitBatches();
+        return operation
+                .awaitResponse(summary.thenApply(ignored -> Response.getDefaultInstance()))
+                .thenCompose(waitResult -> {
+                    // After an abort the mutation is classified, and not sent.
+                    if (!waitResult.hasFailure()) {
+                        summary.join().copyTo(request.getCommitBuilder());
+                    }
+                    return operation.sendMutation(request);
+                })
+                .thenApply(response -> finishCommit(response, current.getStatus()));
+    }
+
+    private Response finishCommit(Response response, Response stagingStatus) {
+        if (!response.hasFailure()) {
+            renewer.stop();
+            leavePhase(response.getReplayed() ? Phase.REPLAYED : Phase.CLOSED);
+            return response;
+        }
+        leavePhase(Phase.OPEN);
+        return Failures.hasCode(response, FailureCode.JOURNAL_MISMATCH) && stagingStatus.hasFailure()
+                ? Failures.newResponse(stagingStatus.getFailure().toBuilder().setOutcomeClass(OutcomeClass.REFUSED))
+                : response;
+    }
+
+    private Call<TransactionInfo> startAbort() {
+        detach();
+        Request.Builder request = Request.newBuilder();
+        request.getAbortTransactionBuilder()
+                .getTransactionBuilder()
+                .setId(getId())
+                .setOwner(getOwner());
+        return database.startMutation(request, TransactionInfo::fromResponse);
+    }
+
+    private synchronized StagingPipeline getOpenPipeline() {
+        checkState(phase == Phase.OPEN, "Transaction %s is %s; expected OPEN", getId(), phase);
+        return pipeline;
+    }
+
+    private synchronized StagingPipeline endOpenBatch() {
+        getOpenPipeline().endBatch(handle);
+        return pipeline;
+    }
+
+    private synchronized Savepoint recordSavepoint(StagingPipeline source, Savepoint savepoint) {
+        if (source.equals(pipeline)) {
+            savepoints.put(savepoint.getBatchCount(), savepoint);
+        }
+        return savepoint;
+    }
+
+    /** Returns the handle for a call that may fence its own sequence, so later calls use the next one. */
+    private synchronized TransactionHandle enterPhase(Phase exclusivePhase) {
+        phase = exclusivePhase;
+        TransactionHandle current = handle;
+        handle = current.toBuilder().setSequence(current.getSequence() + 1).build();
+        return current;
+    }
+
+    private synchronized void leavePhase(Phase nextPhase) {
+        if (phase != Phase.CLOSED) {
+            phase = nextPhase;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.varve.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.v1.Batch;
+import io.varve.protocol.v1.BeginTransaction;
+import io.varve.protocol.v1.ListBatches;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of one call that begins or resumes a transaction. */
+final class TransactionOpener {
+    private final Database database;
+    private final TransactionOptions options;
+    private final Job job;
+    private volatile @Nullable Transaction transaction;
+
+    TransactionOpener(Database database, TransactionOptions options) {
+        this.database = database;
+        this.options = options;
+        this.job = new Job(options.getCommitIdentity());
+    }
+
+    Call<Transaction> startBegin() {
+        BeginTransaction.Builder begin =
+                BeginTransaction.newBuilder().setLeaseMs((int) options.lease().toMillis());
+        return startCall(
+                operation -> acquireOwnership(operation, Request.newBuilder().setBeginTransaction(begin)));
+    }
+
+    Call<Transaction> startResume(String id, String replacedOwner) {
+        Request.Builder request = Request.newBuilder();
+        request.getResumeTransactionBuilder().getTransactionBuilder().setId(id).setOwner(replacedOwner);
+        return startCall(operation -> acquireOwnership(operation, request)
+                .thenCompose(response -> response.hasFailure()
+                        ? CompletableFuture.completedFuture(response)
+                        : recoverJournal(operation, new Savepoint())));
+    }
+
+    private Call<Transaction> startCall(Function<CompositeOperation, CompletableFuture<Response>> steps) {
+        return CompositeOperation.startCall(
+                database,
+                operation -> steps.apply(operation)
+                        .thenCombine(job.lookUpCommit(operation), (response, ignored) -> response)
+                        .thenCompose(response -> {
+                            Transaction opened = transaction;
+                            if (response.hasFailure() && opened != null) {
+                                opened.detach();
+                            }
+                            return job.resolveFailure(operation, response);
+                        }),
+                response -> requireNonNull(transaction));
+    }
+
+    private CompletableFuture<Response> acquireOwnership(CompositeOperation operation, Request.Builder request) {
+        return operation.sendMutation(request).thenApply(response -> {
+            if (!response.hasFailure()) {
+                transaction = new Transaction(database, options, job, response.getTransaction());
+            }
+            return response;
+        });
+    }
+
+    /** Keeps the batches before the first gap, which pipelining may have left, and rolls back the others. */
+    private CompletableFuture<Response> recoverJournal(CompositeOperation operation, Savepoint start) {
+        Transaction opened = requireNonNull(transaction);
+        ListBatches.Builder list =
+                ListBatches.newBuilder().setTransactionId(opened.getId()).setFirstIndex(start.getBatchCount());
+        return operation
+                .sendRead(Request.newBuilder().setListBatches(list))
+                .thenCompose(response -> {
+                    if (response.hasFailure()) {
+                        return CompletableFuture.completedFuture(response);
+                    }
+                    Savepoint prefix = start;
+                    for (Batch batch : response.getBatchPage().getBatchesList()) {
+                        if (batch.getIndex() != prefix.getBatchCount()) {
+                            return opened.runRollback(operation, prefix);
+                        }
+                        prefix = prefix.withBatch(batch);
+                    }
+                    return response.getBatchPage().getHasMore()
+                            ? recoverJournal(operation, prefix)
+                            : opened.runRollback(operation, prefix);
+                })
+                .thenApply(TransactionOpener::reportPartialResume);
+    }
+
+    /** The owner was replaced, so only the loss of the transaction is a definite failure of the call. */
+    private static Response reportPartialResume(Response response) {
+        return response.getFailure().getOutcomeClass() == OutcomeClass.NOT_ADMITTED
+                ? Failures.newResponse(response.getFailure().toBuilder().setOutcomeClass(OutcomeClass.UNCERTAIN))
+                : response;
+    }
+}

@@ -1,0 +1,62 @@
+package io.varve.engine.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Paces the steps of large commits, and holds the other commits of their databases meanwhile. Safety does not depend on
+ * it: a commit that came between two steps would only make the large one start again. Confined to the event loop.
+ */
+final class CommitStepper {
+    /** About one step for each segment, so that no segment is much slower to write than usual. */
+    private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private record ActiveCommit(Request request, List<Runnable> waiters) {}
+
+    private final EventLoop eventLoop;
+    private final Function<Request, CompletableFuture<Response>> evaluator;
+    private final Map<String, ActiveCommit> commitsByDatabase = new HashMap<>();
+
+    CommitStepper(EventLoop eventLoop, Function<Request, CompletableFuture<Response>> evaluator) {
+        this.eventLoop = eventLoop;
+        this.evaluator = evaluator;
+    }
+
+    // A re-send equals the active request, and must wait too.
+    @SuppressWarnings("ReferenceEquality")
+    boolean mustWait(Request request) {
+        ActiveCommit active = commitsByDatabase.get(request.getDatabase());
+        return active != null && request.hasCommit() && active.request() != request;
+    }
+
+    /** Evaluates {@code request} when the active commit of its database has its answer. */
+    CompletableFuture<Response> enqueueCommit(Request request) {
+        CompletableFuture<Request> ready = new CompletableFuture<>();
+        requireNonNull(commitsByDatabase.get(request.getDatabase())).waiters().add(() -> ready.complete(request));
+        return ready.thenCompose(evaluator);
+    }
+
+    CompletableFuture<Response> scheduleNextStep(Request request) {
+        CompletableFuture<Request> ready = new CompletableFuture<>();
+        eventLoop.schedule(STEP_INTERVAL_NANOS, () -> ready.complete(request));
+        CompletableFuture<Response> response = ready.thenCompose(evaluator);
+        ActiveCommit active = new ActiveCommit(request, new ArrayList<>());
+        if (commitsByDatabase.putIfAbsent(request.getDatabase(), active) != null) {
+            return response;
+        }
+        return response.whenComplete((result, error) -> {
+            commitsByDatabase.remove(request.getDatabase());
+            active.waiters().forEach(eventLoop::execute);
+        });
+    }
+}

@@ -1,0 +1,83 @@
+package io.varve.engine.transaction;
+
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.format.JournalEntry;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.Limits;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.TransactionDescriptor;
+import io.varve.protocol.v1.UploadedObject;
+import java.util.Iterator;
+
+/** The staged batches of transactions. An entry holds the only reference to its objects until the commit. */
+final class Journals {
+    private static final StateFamily<JournalEntry> ENTRIES = new StateFamily<>(Family.JOURNALS, JournalEntry.parser());
+
+    private Journals() {}
+
+    static Iterator<JournalEntry> scanEntries(IndexView view, TransactionKey key, int firstIndex) {
+        return ENTRIES.scanValues(view, key.encodeBatchKey(firstIndex), Keys.getPrefixEnd(key.encodeKey()));
+    }
+
+    /** Adds {@code entry}, at a cost that does not depend on the journal's length. */
+    static void addEntry(Decision decision, TransactionState transaction, JournalEntry entry) {
+        byte[] key = transaction.key.encodeBatchKey(entry.getBatch().getIndex());
+        if (decision.getView().get(Family.JOURNALS, key) != null) {
+            throw transaction.newRefusal(
+                    FailureCode.JOURNAL_MISMATCH,
+                    "already has batch " + entry.getBatch().getIndex());
+        }
+        addToTotals(transaction, entry, 1);
+        checkLimit(transaction, "blocks", transaction.descriptor.getBlockCount(), Limits.MAX_BLOCKS_PER_COMMIT);
+        checkLimit(
+                transaction,
+                "bytes of block descriptors and metadata",
+                transaction.entry.getJournalBytes(),
+                Limits.MAX_JOURNAL_BYTES);
+        ENTRIES.put(decision.getBatch(), key, entry);
+    }
+
+    /** Removes the batches of an open transaction from {@code firstIndex} on. */
+    static void truncateJournal(Decision decision, TransactionState transaction, int firstIndex) {
+        scanEntries(decision.getView(), transaction.key, firstIndex).forEachRemaining(entry -> {
+            deleteEntry(decision, transaction, entry);
+            addToTotals(transaction, entry, -1);
+        });
+    }
+
+    /** Deletes {@code entry}, and releases its objects unless the commit transferred them to a version (R13). */
+    static void deleteEntry(Decision decision, TransactionState transaction, JournalEntry entry) {
+        decision.getBatch()
+                .delete(
+                        Family.JOURNALS,
+                        transaction.key.encodeBatchKey(entry.getBatch().getIndex()));
+        if (transaction.descriptor.getState() != TransactionDescriptor.State.COMMITTED) {
+            entry.getUploadsList().forEach(upload -> BlockRegistry.releaseObject(decision, upload.getObject()));
+        }
+    }
+
+    private static void addToTotals(TransactionState transaction, JournalEntry entry, int sign) {
+        TransactionDescriptor.Builder totals = transaction.descriptor;
+        totals.setBatchCount(totals.getBatchCount() + sign);
+        for (UploadedObject upload : entry.getUploadsList()) {
+            long storedBytes = upload.getBlockSizesList().stream()
+                    .mapToLong(Integer::longValue)
+                    .sum();
+            totals.setBlockCount(totals.getBlockCount() + sign * upload.getBlockSizesCount())
+                    .setStoredBytes(totals.getStoredBytes() + sign * storedBytes);
+        }
+        transaction.entry.setJournalBytes(
+                transaction.entry.getJournalBytes() + (long) sign * entry.getSerializedSize());
+    }
+
+    private static void checkLimit(TransactionState transaction, String unit, long value, long limit) {
+        if (value > limit) {
+            throw transaction.newRefusal(
+                    FailureCode.TRANSACTION_TOO_LARGE, "would have " + value + " " + unit + "; the limit is " + limit);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.varve.engine.transaction;
+
+import io.varve.engine.format.JournalEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.ledger.RequestLedger;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.StateMachine;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.TransactionDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs the durable timer of each transaction, which expires it, then removes its journal, and finally forgets it. An
+ * expiry reads the deadline in the decision that records it, so no renewal can come between the two (R13).
+ */
+public final class TransactionTimers {
+    private static final int MAX_TIMERS_PER_STEP = 256;
+    private static final int MAX_JOURNAL_BYTES_PER_STEP = 128 << 10;
+
+    private final StateMachine stateMachine;
+    private final LongSupplier graceMillis;
+    private final Duration retention;
+
+    /** No timer is due before this, so a scan skips the tombstones of earlier ones. */
+    private long firstDueMillis;
+
+    public TransactionTimers(StateMachine stateMachine, LongSupplier graceMillis, Duration retention) {
+        this.stateMachine = stateMachine;
+        this.graceMillis = graceMillis;
+        this.retention = retention;
+    }
+
+    /** Runs the timers that are due, in steps of bounded size. Calls must not overlap. */
+    public CompletableFuture<Void> runDueTimers() {
+        return stateMachine.decide(decision -> new Step(decision).runTimers()).thenCompose(step -> {
+            if (step.isTruncated) {
+                return runDueTimers();
+            }
+            firstDueMillis = Math.max(firstDueMillis, step.cutoffMillis);
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private final class Step {
+        private final Decision decision;
+        private final IndexView view;
+        private final long cutoffMillis;
+        private int journalBytes;
+        private boolean isTruncated;
+
+        Step(Decision decision) {
+            this.decision = decision;
+            this.view = decision.getView();
+            this.cutoffMillis = decision.getShardTimeMillis() - graceMillis.getAsLong();
+        }
+
+        Step runTimers() {
+            if (cutoffMillis < firstDueMillis) {
+                return this;
+            }
+            Cursor timers =
+                    view.scan(Family.TRANSACTION_TIMERS, Keys.encode(firstDueMillis), Keys.encode(cutoffMillis + 1));
+            List<Runnable> actions = new ArrayList<>();
+            while (actions.size() < MAX_TIMERS_PER_STEP && timers.next()) {
+                TransactionKey key = TransactionKey.decodeTimerKey(timers.getKey());
+                actions.add(() -> runTimer(TransactionState.load(view, key)));
+            }
+            isTruncated = actions.size() == MAX_TIMERS_PER_STEP;
+            // Loads the pages of all transactions in parallel. After a miss, the whole decision runs again.
+            view.prefetch(actions);
+            return this;
+        }
+
+        private void runTimer(TransactionState transaction) {
+            if (!transaction.isOpen()) {
+                cleanUpTransaction(transaction);
+            } else if (transaction.entry.getDeadlineMs() <= cutoffMillis) {
+                transaction.closeAs(decision, TransactionDescriptor.State.EXPIRED);
+            } else {
+                transaction.moveTimer(decision, transaction.entry.getDeadlineMs());
+            }
+        }
+
+        private void cleanUpTransaction(TransactionState transaction) {
+            Iterator<JournalEntry> entries = Journals.scanEntries(view, transaction.key, 0);
+            while (entries.hasNext()) {
+                if (journalBytes >= MAX_JOURNAL_BYTES_PER_STEP) {
+                    isTruncated = true;
+                    return;
+                }
+                JournalEntry entry = entries.next();
+                Journals.deleteEntry(decision, transaction, entry);
+                journalBytes += entry.getSerializedSize();
+            }
+            // Above the ledger horizon, an absent entry means that the transaction never existed.
+            if (cutoffMillis - transaction.entry.getDeadlineMs() >= retention.toMillis()
+                    && !RequestLedger.isCovered(view, RequestId.parse(transaction.key.id()))) {
+                transaction.deleteEntry(decision);
+            } else {
+                transaction.moveTimer(decision, decision.getShardTimeMillis() + retention.toMillis());
+            }
+        }
+    }
+}
