@@ -25,6 +25,10 @@ final class ClusterOptions {
         return endpoints;
     }
 
+    Duration getTimeout() {
+        return timeout;
+    }
+
     VarveClient.Builder newClientBuilder() {
         return VarveClient.builder().timeout(timeout);
     }

@@ -20,11 +20,18 @@ public abstract class Subcommand implements Callable<Integer> {
     @Option(names = "--output", paramLabel = "FORMAT", description = "table or json. Default: table.")
     private OutputFormat format = OutputFormat.TABLE;
 
+    private int exitCode = ExitCodes.SUCCESS;
+
     @Override
     public final Integer call() throws IOException {
         getInvocation().setFormat(format);
         runCommand();
-        return ExitCodes.SUCCESS;
+        return exitCode;
+    }
+
+    /** For a command whose printed result itself describes a failure. */
+    protected final void setExitCode(int value) {
+        exitCode = value;
     }
 
     /** Reports a failure by throwing. Before a send, {@link IllegalArgumentException} means a usage error. */

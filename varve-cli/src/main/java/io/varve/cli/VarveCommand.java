@@ -51,6 +51,9 @@ import picocli.CommandLine.Model.OptionSpec;
             NodeCommand.class,
             StoreSimulatorCommand.class,
             BenchCommand.class,
+            FaultTestCommand.class,
+            RecordHistoryCommand.class,
+            CheckHistoryCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class VarveCommand {

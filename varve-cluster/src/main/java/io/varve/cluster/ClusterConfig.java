@@ -6,6 +6,7 @@ import io.varve.simulator.LatencyProfile;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link LocalCluster}. The default is 3 nodes on free ports and an in-memory simulator. */
@@ -28,7 +29,7 @@ public final class ClusterConfig {
     boolean isStoreDurable;
     boolean isDetached;
     List<String> nodeArguments = List.of();
-    List<String> nodeJvmOptions = List.of();
+    Function<String, List<String>> nodeJvmOptions = name -> List.of();
     List<String> simulatorArguments = List.of();
 
     /** {@code directory} receives logs, pid files and a durable store. The cluster never deletes it. */
@@ -88,7 +89,13 @@ public final class ClusterConfig {
 
     /** These follow, and so override, the options in {@code conf/node.jvm.options}. */
     public ClusterConfig nodeJvmOptions(List<String> values) {
-        nodeJvmOptions = List.copyOf(values);
+        List<String> options = List.copyOf(values);
+        return nodeJvmOptionsByName(name -> options);
+    }
+
+    /** Like {@link #nodeJvmOptions(List)}, with options that depend on {@link ServerProcess#getName}. */
+    public ClusterConfig nodeJvmOptionsByName(Function<String, List<String>> value) {
+        nodeJvmOptions = value;
         return this;
     }
 

@@ -215,7 +215,7 @@ public final class LocalCluster implements AutoCloseable {
         String name = NODE_NAME_PREFIX + index;
         JavaCommand command = createCommand(name, NODE_MAIN_CLASS)
                 .addJvmOptions(JvmOptions.readOptions("node"))
-                .addJvmOptions(config.nodeJvmOptions)
+                .addJvmOptions(config.nodeJvmOptions.apply(name))
                 .addArguments(List.of("--store", storeUri.toString()))
                 .addArguments(config.nodeArguments);
         if (config.shardCount != null) {

@@ -2,6 +2,7 @@ package io.varve.verify.workload;
 
 import io.varve.client.VarveClient;
 import io.varve.protocol.runtime.Environment;
+import io.varve.verify.history.AsyncLoop;
 import io.varve.verify.history.Recorder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +42,18 @@ public final class Workload {
     public CompletableFuture<Void> stop() {
         isStopping = true;
         return completion;
+    }
+
+    /** Appends once to every database, which shows after the faults that every shard makes progress. */
+    public CompletableFuture<Void> commitToEachDatabase() {
+        return CompletableFuture.allOf()
+                .thenComposeAsync(
+                        started -> AsyncLoop.forEach(
+                                tenants,
+                                worker.options.concurrency(),
+                                tenant -> ReadActions.readLatestVersion(tenant)
+                                        .thenCompose(unused -> CommitActions.appendBlocks(tenant))),
+                        worker.loop);
     }
 
     private void runSession() {

@@ -1,5 +1,7 @@
 package io.varve.verify.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +26,14 @@ public record WorkloadOptions(
         Mix mix) {
     public static final WorkloadOptions DEFAULT = new WorkloadOptions(
             "tenant-", 8, 8, Duration.ofMillis(20), 1_100_000, Duration.ofSeconds(30), Duration.ofSeconds(5), Mix.ALL);
+
+    public WorkloadOptions {
+        checkArgument(
+                databaseCount >= 1 && databaseCount <= 100_000,
+                "Database count is %s; expected 1 to 100000",
+                databaseCount);
+        checkArgument(concurrency >= 1 && concurrency <= 10_000, "Concurrency is %s; expected 1 to 10000", concurrency);
+    }
 
     public List<String> getDatabaseNames() {
         return IntStream.range(0, databaseCount)

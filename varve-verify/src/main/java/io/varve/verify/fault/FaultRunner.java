@@ -1,0 +1,64 @@
+package io.varve.verify.fault;
+
+import io.varve.client.VarveClient;
+import io.varve.cluster.LocalCluster;
+import io.varve.cluster.ServerProcess;
+import io.varve.verify.history.Marker;
+import io.varve.verify.history.Recorder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** Injects the faults of one group, one at a time, on the calling thread. */
+record FaultRunner(
+        LocalCluster cluster,
+        WorkerPool workers,
+        ProxyNetwork network,
+        VarveClient client,
+        Recorder recorder,
+        Consumer<String> progress,
+        Random random) {
+    private static final int MIN_FAULT_MILLIS = 300;
+    private static final int MAX_FAULT_MILLIS = 4000;
+
+    /** Injects a fault and returns when it has ended. */
+    interface FaultStep {
+        void injectFault(FaultRunner runner) throws InterruptedException;
+    }
+
+    /** Runs at least one step. Each step runs once before any runs again, so that a short test meets several kinds. */
+    void injectFaults(List<FaultStep> steps, long deadlineNanos) throws InterruptedException {
+        List<FaultStep> remaining = new ArrayList<>();
+        do {
+            if (remaining.isEmpty()) {
+                remaining.addAll(steps);
+            }
+            Thread.sleep(random.nextInt(300, 1500));
+            remaining.remove(random.nextInt(remaining.size())).injectFault(this);
+        } while (System.nanoTime() < deadlineNanos);
+    }
+
+    void recordFault(String description) {
+        recorder.recordMarker(Marker.Kind.FAULT, description);
+        progress.accept(description);
+    }
+
+    /** Returns a log-uniform duration, which spans the failure timeout, the lease and the ledger retention. */
+    long selectDurationMillis() {
+        return Math.round(
+                MIN_FAULT_MILLIS * Math.pow((double) MAX_FAULT_MILLIS / MIN_FAULT_MILLIS, random.nextDouble()));
+    }
+
+    ServerProcess selectNode() {
+        return selectFrom(cluster.getNodes());
+    }
+
+    String selectWorker() {
+        return selectFrom(WorkerPool.NAMES);
+    }
+
+    <T> T selectFrom(List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}
