@@ -21,9 +21,10 @@ final class BlockGenerator {
     /** A trace id, a request id, a span id and a parent span id. */
     private static final int ID_BYTES = 48;
 
-    private static final byte[] ATTRIBUTES =
-            "service=checkout region=eu-west-1 method=POST route=/v2/orders".getBytes(StandardCharsets.UTF_8);
-    private static final int ROW_BYTES = ID_BYTES + ATTRIBUTES.length + 2 * Long.BYTES;
+    /** A fixed-width field. Rows with more text cost the workers 2 to 4 times the CPU for the same stored size. */
+    private static final byte[] SPAN_NAME = Arrays.copyOf("POST /v2/orders".getBytes(StandardCharsets.UTF_8), 56);
+
+    private static final int ROW_BYTES = ID_BYTES + SPAN_NAME.length + Long.BYTES;
     private static final int HEADER_BYTES = 12;
     private static final int CALIBRATION_BYTES = 256 << 10;
 
@@ -75,9 +76,8 @@ final class BlockGenerator {
         byte[] ids = new byte[ID_BYTES];
         for (int offset = 0; offset + ROW_BYTES <= length; offset += ROW_BYTES) {
             startNanos += (long) (random.nextExponential() * 1e7);
-            long endNanos = startNanos + (long) (random.nextExponential() * 2e7);
             random.nextBytes(ids);
-            rows.position(offset).put(ids).put(ATTRIBUTES).putLong(startNanos).putLong(endNanos);
+            rows.position(offset).put(ids).put(SPAN_NAME).putLong(startNanos);
         }
         return rows.array();
     }

@@ -46,11 +46,14 @@ final class LoadGenerator {
         this.lastCommits = new AtomicIntegerArray(databaseCount);
     }
 
-    /** The threads share the schedule, so compressing one large block does not delay the next request. */
-    void runSchedule(RunClock clock, int threadCount) {
+    /**
+     * The threads share the schedule, so compressing one large block does not delay the next request. A request is sent
+     * at the next multiple of {@code tickMicros}, and that delay is part of its latency.
+     */
+    void runSchedule(RunClock clock, int threadCount, int tickMicros) {
         ExecutorService senders = Executors.newFixedThreadPool(threadCount);
         IntStream.range(0, threadCount)
-                .mapToObj(unused -> CompletableFuture.runAsync(() -> sendRequests(clock), senders))
+                .mapToObj(unused -> CompletableFuture.runAsync(() -> sendRequests(clock, tickMicros), senders))
                 .toList()
                 .forEach(CompletableFuture::join);
         senders.shutdown();
@@ -60,14 +63,15 @@ final class LoadGenerator {
         }
     }
 
-    private void sendRequests(RunClock clock) {
+    private void sendRequests(RunClock clock, int tickMicros) {
         for (int index = nextIndex.getAndIncrement(); index < log.size(); index = nextIndex.getAndIncrement()) {
             LoggedOperation operation = log.get(index);
             byte[] content = operation.isCommit() ? blocks.createBlock(index, operation.getNominalBytes()) : null;
             if (content != null) {
                 operation.setContent(content);
             }
-            operation.setSendTime(clock.waitUntil(operation.getScheduledMicros()));
+            long tickCount = (operation.getScheduledMicros() + tickMicros - 1) / tickMicros;
+            operation.setSendTime(clock.waitUntil(tickCount * tickMicros));
             sendRequest(operation, content)
                     .whenComplete((result, error) ->
                             recordResult(operation, error == null ? result : classifyError(operation, error), clock));

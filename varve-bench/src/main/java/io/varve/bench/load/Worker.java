@@ -25,6 +25,9 @@ public final class Worker {
 
     private static final int SENDER_THREAD_COUNT = 4;
 
+    /** A busier worker wakes once a millisecond, because a wakeup for each request would take cores from the nodes. */
+    private static final int MAX_WAKEUPS_PER_SECOND = 20_000;
+
     record Assignment(LoadSpec spec, int workerIndex, String address, String logFile) {}
 
     private Worker() {}
@@ -48,7 +51,9 @@ public final class Worker {
                 new LoadGenerator(log, spec.traffic().databaseCount(), driver, maxInFlightBytes, random);
         System.out.println(READY);
 
-        generator.runSchedule(new RunClock(Instant.parse(input.readLine())), SENDER_THREAD_COUNT);
+        int tickMicros =
+                spec.traffic().getOperationsPerSecond() / spec.workerCount() > MAX_WAKEUPS_PER_SECOND ? 1000 : 1;
+        generator.runSchedule(new RunClock(Instant.parse(input.readLine())), SENDER_THREAD_COUNT, tickMicros);
         Report report = driver.finishRun(log);
         log.writeFile(Path.of(assignment.logFile()));
         System.out.println(report.toJson());

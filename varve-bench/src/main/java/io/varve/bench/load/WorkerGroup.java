@@ -103,7 +103,6 @@ public final class WorkerGroup implements AutoCloseable {
                 "-Xms" + heapMib + "m",
                 "-Xmx" + heapMib + "m",
                 "-XX:+AlwaysPreTouch",
-                "-XX:+UseG1GC",
                 "-XX:ActiveProcessorCount=" + processorCount);
     }
 }

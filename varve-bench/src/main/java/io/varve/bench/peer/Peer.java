@@ -54,7 +54,9 @@ public enum Peer {
         List<String> properties = settings.entrySet().stream()
                 .map(setting -> "-D" + PeerDriver.SETTING_PREFIX + setting.getKey() + "=" + setting.getValue())
                 .toList();
+        // G1 processes the native binding's many cleaner references in pauses, which would count against the peer.
         return logFile -> new JavaCommand(mainClassName, logFile)
+                .addJvmOptions(List.of("-XX:+UseZGC"))
                 .appendClassPath(classPath)
                 .addJvmOptions(properties);
     }

@@ -47,7 +47,7 @@ class LoadGeneratorTest {
         long maxInFlightBytes = 2 * BLOCK_BYTES + 3 * LoadGenerator.REQUEST_OVERHEAD_BYTES;
 
         new LoadGenerator(log, 1, new BlockedDriver(), maxInFlightBytes, new SplittableRandom(1))
-                .runSchedule(new RunClock(Instant.now()), 1);
+                .runSchedule(new RunClock(Instant.now()), 1, 1000);
 
         assertThat(log)
                 .extracting(LoggedOperation::getResult)
