@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.varve</groupId>
-      <artifactId>varve-client</artifactId>
+      <artifactId>varve-server</artifactId>
     </dependency>
     <dependency>
       <groupId>io.varve</groupId>

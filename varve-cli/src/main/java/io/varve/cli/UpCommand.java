@@ -60,7 +60,7 @@ final class UpCommand extends Subcommand {
                 .add("endpoints", cluster.getEndpoints())
                 .add("store", cluster.getStoreUri())
                 .add("directory", directoryOptions.getDirectory())
-                .addRows("nodes", cluster.getNodes(), UpCommand::describeNode));
+                .addRows("nodes", cluster.getNodes(), node -> describeNode(cluster, node)));
         if (isDetached) {
             return;
         }
@@ -87,10 +87,11 @@ final class UpCommand extends Subcommand {
         return shardCount == null ? config : config.shardCount(shardCount);
     }
 
-    private static Fields describeNode(ServerProcess node) {
+    private static Fields describeNode(LocalCluster cluster, ServerProcess node) {
         return new Fields()
                 .add("name", node.getName())
                 .add("address", node.getAddress())
+                .add("http_address", cluster.getHttpAddress(node))
                 .add("pid", node.getProcess().getPid());
     }
 }

@@ -24,7 +24,7 @@ class ModuleDependencyTest {
             Map.entry("client", List.of("protocol")),
             Map.entry("table", List.of("client")),
             Map.entry("server", List.of("engine", "client")),
-            Map.entry("cluster", List.of("client", "storage-s3", "store-simulator")),
+            Map.entry("cluster", List.of("server", "storage-s3", "store-simulator")),
             Map.entry("bench", List.of("cluster", "server")),
             Map.entry("verify", List.of("cluster", "server")),
             Map.entry("cli", List.of("bench", "cluster", "server", "table", "verify")));

@@ -10,6 +10,8 @@ import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ShardDescriptor;
+import io.varve.server.NodeAddresses;
+import io.varve.server.NodeCommand;
 import io.varve.simulator.SimulatorControl;
 import io.varve.simulator.StoreSimulatorCommand;
 import io.varve.storage.ObjectStore;
@@ -23,27 +25,29 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store simulator, nodes and workers, each in its own JVM on this machine. The class path of this process must
- * include varve-server. Instances are thread-safe.
+ * A store simulator, nodes and workers, each in its own JVM on this machine. Instances are thread-safe.
  */
 public final class LocalCluster implements AutoCloseable {
     static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     static final String NODE_NAME_PREFIX = "node-";
 
-    private static final String NODE_MAIN_CLASS = "io.varve.server.NodeCommand";
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
     private final Path directory;
     private final Transport transport = GrpcTransport.forClient();
     private final List<ServerProcess> nodes = new CopyOnWriteArrayList<>();
     private final List<JavaProcess> workers = new CopyOnWriteArrayList<>();
+    private final Map<String, String> httpAddresses = new ConcurrentHashMap<>();
     private final @Nullable ServerProcess simulator;
     private final URI storeUri;
 
@@ -91,6 +95,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the comma-separated addresses of all nodes. */
     public String getEndpoints() {
         return nodes.stream().map(ServerProcess::getAddress).collect(Collectors.joining(","));
+    }
+
+    /** Returns the HOST:PORT of the HTTP listener of {@code node}, which stays the same across restarts. */
+    public String getHttpAddress(ServerProcess node) {
+        return Objects.requireNonNull(httpAddresses.get(node.getName()));
     }
 
     public URI getStoreUri() {
@@ -213,7 +222,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private ServerProcess startNode(ClusterConfig config, int index) {
         String name = NODE_NAME_PREFIX + index;
-        JavaCommand command = createCommand(name, NODE_MAIN_CLASS)
+        JavaCommand command = createCommand(name, NodeCommand.class.getName())
                 .addJvmOptions(JvmOptions.readOptions("node"))
                 .addJvmOptions(config.nodeJvmOptions.apply(name))
                 .addArguments(List.of("--store", storeUri.toString()))
@@ -221,7 +230,13 @@ public final class LocalCluster implements AutoCloseable {
         if (config.shardCount != null) {
             command.addArguments(List.of("--shards", config.shardCount.toString()));
         }
-        return startServer(name, selectPort(config, index), command.detached(config.isDetached));
+        int port = selectPort(config, index);
+        int httpPort = config.basePort == null
+                ? Ports.allocatePorts(1)
+                : Ports.preferPort(port + NodeAddresses.HTTP_PORT_OFFSET);
+        httpAddresses.put(name, Ports.formatAddress(httpPort));
+        command.addArguments(List.of("--http-listen", Ports.formatAddress(httpPort)));
+        return startServer(name, port, command.detached(config.isDetached));
     }
 
     private ServerProcess startServer(String name, int port, JavaCommand command) {

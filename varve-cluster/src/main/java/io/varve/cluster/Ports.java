@@ -41,6 +41,15 @@ public final class Ports {
                 "Found no %d free ports between %d and %d".formatted(count, MIN_PORT, MAX_PORT), lastFailure);
     }
 
+    /** Returns {@code port} if it is free, and otherwise another port. */
+    static int preferPort(int port) {
+        try {
+            return checkAvailable(port);
+        } catch (UncheckedIOException | IllegalArgumentException e) {
+            return allocatePorts(1);
+        }
+    }
+
     /** Binds and releases {@code port}, and returns it. */
     static int checkAvailable(int port) {
         try (ServerSocket socket = new ServerSocket()) {

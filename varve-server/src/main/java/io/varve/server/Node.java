@@ -65,6 +65,7 @@ public final class Node implements RequestHandler {
         NodeDescriptor self = NodeDescriptor.newBuilder()
                 .setId(id)
                 .setAddress(runtime.address())
+                .setHttpAddress(runtime.httpAddress())
                 .setPid(runtime.pid())
                 .build();
         coordinator =

@@ -1,6 +1,5 @@
 package io.varve.server;
 
-import com.google.common.net.HostAndPort;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
@@ -38,10 +37,15 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--listen",
-            required = true,
             paramLabel = "HOST:PORT",
-            description = "The address to bind. Port 0 selects a free port.")
-    private String listen = "";
+            description = "The address to bind. Port 0 selects a free port. Default: ${DEFAULT-VALUE}.")
+    private String listen = "127.0.0.1:7400";
+
+    @Option(
+            names = "--http-listen",
+            paramLabel = "HOST:PORT",
+            description = "The address to bind for HTTP. Default: the host of --listen and its port plus 1000.")
+    private @Nullable String httpListen;
 
     @Option(
             names = "--advertise",
@@ -98,7 +102,8 @@ public final class NodeCommand implements Callable<Integer> {
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
         CountDownLatch stopped = new CountDownLatch(1);
         try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
-            NodeServer server = NodeServer.start(store, HostAndPort.fromString(listen), advertise, buildOptions());
+            NodeServer server =
+                    NodeServer.start(store, NodeAddresses.resolve(listen, httpListen, advertise), buildOptions());
             Runnable shutdown = () -> {
                 server.close();
                 stopped.countDown();

@@ -12,6 +12,7 @@ import io.varve.storage.ObjectStore;
  * @param controlTransport carries probes and gossip, which must not queue behind data
  * @param controlLoop runs failure detection, which must not queue behind a busy shard
  * @param address the HOST:PORT at which others reach the node
+ * @param httpAddress the HOST:PORT of its HTTP listener, or empty
  */
 public record NodeRuntime(
         Environment environment,
@@ -20,9 +21,10 @@ public record NodeRuntime(
         Transport controlTransport,
         EventLoop controlLoop,
         String address,
+        String httpAddress,
         long pid) {
     /** Creates a runtime that does not isolate control traffic and has no process id, as in a simulation. */
     public NodeRuntime(Environment environment, ObjectStore store, Transport transport, String address) {
-        this(environment, store, transport, transport, environment.newEventLoop(), address, 0);
+        this(environment, store, transport, transport, environment.newEventLoop(), address, "", 0);
     }
 }

@@ -1,7 +1,5 @@
 package io.varve.server;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.net.HostAndPort;
 import io.varve.protocol.Failures;
 import io.varve.protocol.grpc.GrpcTransport;
@@ -10,9 +8,13 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerResponse;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.server.http.HttpRoutes;
+import io.varve.server.http.HttpServer;
+import io.varve.server.http.JsonApi;
 import io.varve.server.rpc.RpcServer;
+import io.varve.server.security.Authenticator;
+import io.varve.server.security.Authorizer;
 import io.varve.storage.ObjectStore;
-import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,36 +25,24 @@ public final class NodeServer implements AutoCloseable {
     private final GrpcTransport dataTransport = GrpcTransport.forPeer();
     private final GrpcTransport controlTransport = GrpcTransport.forPeer();
     private @Nullable RpcServer rpcServer;
+    private @Nullable HttpServer httpServer;
     private volatile @Nullable Node node;
     private volatile String address = "";
+    private volatile String httpAddress = "";
 
     private NodeServer() {}
 
-    /**
-     * Starts a node and returns once it has joined the cluster.
-     *
-     * @param listen the address to bind. Port 0 selects a free port
-     * @param advertise the HOST:PORT at which others reach the node, if it is not the bound address
-     */
+    /** Starts a node with the default HTTP address. */
     public static NodeServer start(
             ObjectStore store, HostAndPort listen, @Nullable String advertise, NodeOptions options) {
-        checkArgument(listen.hasPort(), "Listen address '%s' has no port", listen);
-        InetSocketAddress socketAddress = new InetSocketAddress(listen.getHost(), listen.getPort());
-        checkArgument(!socketAddress.isUnresolved(), "The host of listen address '%s' does not resolve", listen);
-        checkArgument(
-                advertise != null || !socketAddress.getAddress().isAnyLocalAddress(),
-                "Listen address '%s' is a wildcard, so an advertised address is required",
-                listen);
-        checkArgument(
-                advertise == null || HostAndPort.fromString(advertise).getPortOrDefault(0) != 0,
-                "Advertised address '%s' has no port",
-                advertise);
+        return start(store, NodeAddresses.resolve(listen.toString(), null, advertise), options);
+    }
+
+    /** Starts a node and returns once it has joined the cluster. */
+    public static NodeServer start(ObjectStore store, NodeAddresses addresses, NodeOptions options) {
         NodeServer server = new NodeServer();
         try {
-            int port = server.bindAddress(socketAddress);
-            server.address = advertise == null
-                    ? HostAndPort.fromParts(listen.getHost(), port).toString()
-                    : advertise;
+            server.bindAddresses(addresses);
             server.startNode(store, options);
             return server;
         } catch (RuntimeException e) {
@@ -61,9 +51,18 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
-    private synchronized int bindAddress(InetSocketAddress socketAddress) {
-        rpcServer = RpcServer.start(socketAddress, this::handleRequest);
-        return rpcServer.getPort();
+    private synchronized void bindAddresses(NodeAddresses addresses) {
+        rpcServer = RpcServer.start(addresses.rpc(), this::handleRequest);
+        address = addresses.formatRpcAddress(rpcServer.getPort());
+        httpServer = HttpServer.start(addresses.http(), createRoutes(), Authenticator.DISABLED, null);
+        httpAddress = addresses.formatHttpAddress(httpServer.getPort());
+    }
+
+    private HttpRoutes createRoutes() {
+        HttpRoutes routes = new HttpRoutes();
+        Authorizer authorizer = new Authorizer(this::handleRequest);
+        new JsonApi(authorizer, environment.getBackgroundExecutor()).addRoutes(routes);
+        return routes;
     }
 
     private void startNode(ObjectStore store, NodeOptions options) {
@@ -74,6 +73,7 @@ public final class NodeServer implements AutoCloseable {
                 controlTransport,
                 controlEnvironment.newEventLoop(),
                 address,
+                httpAddress,
                 ProcessHandle.current().pid());
         Node openedNode = Startup.awaitResult(Node.open(runtime, options));
         node = openedNode;
@@ -99,6 +99,11 @@ public final class NodeServer implements AutoCloseable {
         return address;
     }
 
+    /** Returns the HOST:PORT of the HTTP listener. */
+    public String getHttpAddress() {
+        return httpAddress;
+    }
+
     /** Hands over all shards, then releases the sockets and threads. */
     @Override
     public synchronized void close() {
@@ -109,6 +114,10 @@ public final class NodeServer implements AutoCloseable {
         if (rpcServer != null) {
             rpcServer.close();
             rpcServer = null;
+        }
+        if (httpServer != null) {
+            httpServer.close();
+            httpServer = null;
         }
         dataTransport.close();
         controlTransport.close();

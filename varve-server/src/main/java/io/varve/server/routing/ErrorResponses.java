@@ -34,7 +34,7 @@ public final class ErrorResponses {
     }
 
     /** Describes a defect. Its outcome class is {@code UNCERTAIN}. */
-    static Response describeUnexpectedError(Throwable error) {
+    public static Response describeUnexpectedError(Throwable error) {
         LOGGER.error("Request failed unexpectedly", error);
         return Failures.newResponse(
                 FailureCode.INTERNAL, Futures.unwrapCause(error).toString());

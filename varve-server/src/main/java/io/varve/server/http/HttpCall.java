@@ -1,0 +1,26 @@
+package io.varve.server.http;
+
+import com.google.protobuf.ByteString;
+import io.varve.server.security.Grant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+
+/**
+ * An HTTP request that passed the browser checks and authentication.
+ *
+ * @param grant the caller's rights. A handler reveals nothing about a database that it does not cover
+ * @param memoryReserver reserves bytes for a large reply until it is written, or returns false at the limit
+ */
+public record HttpCall(
+        Map<String, List<String>> parameters,
+        String accept,
+        ByteString body,
+        Grant grant,
+        LongPredicate memoryReserver) {
+    /** Returns the first value of a query parameter. */
+    public Optional<String> findParameter(String name) {
+        return parameters.getOrDefault(name, List.of()).stream().findFirst();
+    }
+}

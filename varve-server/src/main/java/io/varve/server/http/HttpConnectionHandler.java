@@ -1,0 +1,206 @@
+package io.varve.server.http;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.varve.server.http.HttpAdmission.AdmittedRequest;
+import io.varve.server.routing.ErrorResponses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the requests of one connection, one at a time. All state is confined to the connection's event loop. */
+final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
+    static final int MAX_BODY_BYTES = 16 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnectionHandler.class);
+    /** Limits each wait for the client: for headers, for a body, and for it to read a reply. */
+    private static final long CLIENT_TIMEOUT_SECONDS = 60;
+
+    private static final long LINGER_SECONDS = 5;
+
+    private final HttpAdmission admission;
+    private final Semaphore freeBytes;
+    private final ByteString.Output body = ByteString.newOutput();
+    private MemoryReservation reservation;
+    /** The request whose body is arriving. */
+    private @Nullable AdmittedRequest admitted;
+
+    private @Nullable Future<?> timeout;
+    private boolean isKeepAlive;
+    private boolean isRefused;
+
+    HttpConnectionHandler(HttpAdmission admission, Semaphore freeBytes) {
+        this.admission = admission;
+        this.freeBytes = freeBytes;
+        reservation = new MemoryReservation(freeBytes);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        restartTimeout(context);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        cancelTimeout();
+        // A dispatched request keeps its memory until its handler completes.
+        if (admitted != null) {
+            admitted = null;
+            reservation.releaseBytes();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        // The message of a TLS error can contain the received bytes, and so a token.
+        LOGGER.debug(
+                "Closing HTTP connection {} after {}",
+                context.channel(),
+                error.getClass().getName());
+        context.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+        if (isRefused || !context.channel().isActive()) {
+            return;
+        }
+        try {
+            if (message.decoderResult().isFailure()) {
+                throw new HttpRefusalException(400, "The request is not valid HTTP/1.1, or its headers are too long");
+            }
+            if (message instanceof HttpRequest request) {
+                startRequest(context, request);
+            }
+            if (message instanceof HttpContent content) {
+                checkBodySize((long) body.size() + content.content().readableBytes());
+                content.content().readBytes(body, content.content().readableBytes());
+            }
+            if (message instanceof LastHttpContent) {
+                dispatchRequest(context, Objects.requireNonNull(admitted));
+            }
+        } catch (HttpRefusalException e) {
+            refuseRequest(context, e.getReply());
+        }
+    }
+
+    private void startRequest(ChannelHandlerContext context, HttpRequest request) throws HttpRefusalException {
+        restartTimeout(context);
+        isKeepAlive = HttpUtil.isKeepAlive(request);
+        reservation = new MemoryReservation(freeBytes);
+        InetSocketAddress localAddress = (InetSocketAddress) context.channel().localAddress();
+        admitted = admission.admitRequest(request, localAddress.getAddress().isLoopbackAddress());
+        long size =
+                HttpUtil.isTransferEncodingChunked(request) ? MAX_BODY_BYTES : HttpUtil.getContentLength(request, 0L);
+        checkBodySize(size);
+        if (!reservation.tryReserveBytes(size)) {
+            throw new HttpRefusalException(MemoryReservation.OVERLOADED);
+        }
+        if (HttpUtil.is100ContinueExpected(request)) {
+            context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private static void checkBodySize(long size) throws HttpRefusalException {
+        if (size > MAX_BODY_BYTES) {
+            throw new HttpRefusalException(
+                    413, "The body has at least " + size + " bytes; the limit is " + MAX_BODY_BYTES);
+        }
+    }
+
+    /** Discards further input and lets the client close, because a reset could destroy the reply in transit. */
+    private void refuseRequest(ChannelHandlerContext context, HttpReply reply) {
+        isRefused = true;
+        admitted = null;
+        body.reset();
+        reservation.releaseBytes();
+        context.writeAndFlush(encodeReply(reply, false));
+        restartTimeout(context);
+    }
+
+    private void dispatchRequest(ChannelHandlerContext context, AdmittedRequest request) {
+        cancelTimeout();
+        context.channel().config().setAutoRead(false);
+        HttpCall call = new HttpCall(
+                request.parameters(),
+                request.accept(),
+                body.toByteString(),
+                request.grant(),
+                reservation::tryReserveBytes);
+        admitted = null;
+        body.reset();
+        CompletableFuture.completedFuture(call)
+                .thenCompose(request.handler()::handleCall)
+                .exceptionally(error -> HttpReply.ofResponse(ErrorResponses.describeUnexpectedError(error)))
+                .thenAcceptAsync(reply -> writeReply(context, reply), context.executor());
+    }
+
+    private void writeReply(ChannelHandlerContext context, HttpReply reply) {
+        restartTimeout(context);
+        context.writeAndFlush(encodeReply(reply, isKeepAlive)).addListener(write -> {
+            reservation.releaseBytes();
+            if (isKeepAlive && write.isSuccess()) {
+                context.channel().config().setAutoRead(true);
+            } else {
+                cancelTimeout();
+                context.close();
+            }
+        });
+    }
+
+    private static FullHttpResponse encodeReply(HttpReply reply, boolean isKeepAlive) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(reply.status()),
+                Unpooled.wrappedBuffer(reply.body().asReadOnlyByteBuffer()));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().size())
+                .set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close")
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(
+                        HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                        "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
+                .set("cross-origin-resource-policy", "same-origin")
+                .set("x-content-type-options", "nosniff");
+        if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+            // The Basic challenge makes a browser ask for the token, as the password.
+            response.headers()
+                    .add(HttpHeaderNames.WWW_AUTHENTICATE, List.of("Bearer realm=\"varve\"", "Basic realm=\"varve\""));
+        }
+        return response;
+    }
+
+    private void restartTimeout(ChannelHandlerContext context) {
+        cancelTimeout();
+        Runnable closeConnection = context::close;
+        timeout = context.executor()
+                .schedule(closeConnection, isRefused ? LINGER_SECONDS : CLIENT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void cancelTimeout() {
+        if (timeout != null) {
+            timeout.cancel(false);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.varve.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.varve.server.security.Authenticator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** A node's HTTP/1.1 listener. It has its own threads, so HTTP traffic does not delay gRPC traffic. */
+public final class HttpServer implements AutoCloseable {
+    private static final int THREAD_COUNT = 2;
+    private static final int MAX_CONNECTION_COUNT = 4096;
+    private static final long QUIET_PERIOD_MILLIS = 50;
+    private static final long CLOSE_TIMEOUT_MILLIS = 2000;
+
+    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+            THREAD_COUNT, new DefaultThreadFactory("varve-http", true), NioIoHandler.newFactory());
+    private final Semaphore freeConnections = new Semaphore(MAX_CONNECTION_COUNT);
+    private final Semaphore freeBytes = new Semaphore(MemoryReservation.MAX_TOTAL_BYTES);
+    private final HttpAdmission admission;
+    private final @Nullable SslContext tls;
+    private int port;
+
+    private HttpServer(HttpAdmission admission, @Nullable SslContext tls) {
+        this.admission = admission;
+        this.tls = tls;
+    }
+
+    /** Listens on {@code address}, with TLS if there is a {@code keyManager}, or throws {@link UncheckedIOException}. */
+    public static HttpServer start(
+            InetSocketAddress address,
+            HttpRoutes routes,
+            Authenticator authenticator,
+            @Nullable KeyManager keyManager) {
+        HttpServer server = new HttpServer(
+                new HttpAdmission(routes, authenticator, address.getHostString()),
+                keyManager == null ? null : createTlsContext(keyManager));
+        server.bindAddress(address);
+        return server;
+    }
+
+    private static SslContext createTlsContext(KeyManager keyManager) {
+        try {
+            return SslContextBuilder.forServer(keyManager).build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException("Cannot configure TLS: " + e.getMessage(), e);
+        }
+    }
+
+    private void bindAddress(InetSocketAddress address) {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new UncheckedIOException(
+                    "Cannot listen for HTTP on %s:%d (see --http-listen): %s"
+                            .formatted(
+                                    address.getHostString(),
+                                    address.getPort(),
+                                    binding.cause().getMessage()),
+                    new IOException(binding.cause()));
+        }
+        port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    }
+
+    private void acceptConnection(SocketChannel channel) {
+        if (!freeConnections.tryAcquire()) {
+            channel.close();
+            return;
+        }
+        channel.closeFuture().addListener(ignored -> freeConnections.release());
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel.pipeline()
+                .addLast(
+                        new HttpServerCodec(),
+                        new FlowControlHandler(),
+                        new HttpConnectionHandler(admission, freeBytes));
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    @Override
+    public void close() {
+        eventLoops
+                .shutdownGracefully(QUIET_PERIOD_MILLIS, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS);
+    }
+}

@@ -1,0 +1,83 @@
+package io.varve.server.security;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.v1.DatabaseDescriptor;
+import io.varve.protocol.v1.DatabasePage;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** The one path from a client to a node, for gRPC and HTTP alike. Thread-safe. */
+public final class Authorizer {
+    private final RequestHandler node;
+
+    public Authorizer(RequestHandler node) {
+        this.node = node;
+    }
+
+    /** Executes {@code request} if {@code grant} allows it. A denial does not depend on what the store contains. */
+    public CompletableFuture<Response> executeRequest(Grant grant, Request request) {
+        if (request.hasInternal() || request.hasPeer()) {
+            return refuseRequest(
+                    FailureCode.INVALID_ARGUMENT, "Request.internal and Request.peer are valid only between nodes");
+        }
+        if (request.hasListDatabases()) {
+            return grant.coversAllDatabases() ? node.handle(request) : listCoveredDatabases(grant, request);
+        }
+        Permission required = getRequiredPermission(request.getOperationCase());
+        if (request.hasGetClusterStatus()
+                || (grant.permission().includes(required) && grant.coversDatabase(request.getDatabase()))) {
+            return node.handle(request);
+        }
+        return refuseRequest(
+                FailureCode.PERMISSION_DENIED,
+                "Token '%s' lacks the %s permission on database '%.255s', which %s requires"
+                        .formatted(
+                                grant.name(),
+                                required,
+                                request.getDatabase(),
+                                request.getOperationCase().name().toLowerCase(Locale.ROOT)));
+    }
+
+    private static Permission getRequiredPermission(Request.OperationCase operation) {
+        return switch (operation) {
+            case GET_SNAPSHOT, LIST_TABLES, LIST_BLOCKS, READ_BLOCK, LIST_HISTORY, GET_OUTCOME -> Permission.READ;
+            case LIST_DATABASES, GET_CLUSTER_STATUS, OPERATION_NOT_SET -> Permission.READ;
+            case COMMIT, GET_LOG_POSITION, RESOLVE -> Permission.WRITE;
+            case CREATE_DATABASE, DROP_DATABASE -> Permission.ADMIN;
+            default -> Permission.NODE;
+        };
+    }
+
+    /** Skips pages without a covered name, because the caller continues after the last name that it received. */
+    private CompletableFuture<Response> listCoveredDatabases(Grant grant, Request request) {
+        return node.handle(request).thenCompose(response -> {
+            if (!response.hasDatabasePage()) {
+                return CompletableFuture.completedFuture(response);
+            }
+            DatabasePage page = response.getDatabasePage();
+            List<DatabaseDescriptor> covered = page.getDatabasesList().stream()
+                    .filter(database -> grant.coversDatabase(database.getName()))
+                    .toList();
+            if (covered.isEmpty() && page.getHasMore()) {
+                Request.Builder next = request.toBuilder();
+                next.getListDatabasesBuilder()
+                        .setAfterDatabase(
+                                page.getDatabases(page.getDatabasesCount() - 1).getName());
+                return listCoveredDatabases(grant, next.build());
+            }
+            return CompletableFuture.completedFuture(response.toBuilder()
+                    .setDatabasePage(
+                            DatabasePage.newBuilder().addAllDatabases(covered).setHasMore(page.getHasMore()))
+                    .build());
+        });
+    }
+
+    private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {
+        return CompletableFuture.completedFuture(Failures.newResponse(code, message));
+    }
+}
