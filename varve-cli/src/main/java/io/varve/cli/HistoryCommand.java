@@ -34,7 +34,7 @@ final class HistoryCommand extends ReadCommand {
                         "versions", database.listHistory(0, maxVersion).limit(limit), HistoryCommand::describeVersion));
     }
 
-    private static Fields describeVersion(VersionInfo version) {
+    static Fields describeVersion(VersionInfo version) {
         List<VersionInfo.Change> changes = version.changes();
         return new Fields()
                 .add("version", version.version())
@@ -50,6 +50,11 @@ final class HistoryCommand extends ReadCommand {
                         changes.stream()
                                 .mapToInt(change -> change.removedBlockIds().size())
                                 .sum())
+                .add(
+                        "restored_version",
+                        version.restoredVersion().isPresent()
+                                ? version.restoredVersion().getAsLong()
+                                : null)
                 .add("request_id", version.requestId())
                 .add("idempotency_key", version.idempotencyKey())
                 .add("message", version.message());

@@ -2,10 +2,12 @@ package io.varve.cli;
 
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitResult;
+import io.varve.client.RejectedException;
 import io.varve.client.RequestIdentity;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestId;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +44,20 @@ abstract class MutationCommand extends Subcommand {
                 .recordMutation(new SentMutation(
                         cluster.getEndpoints(), database, new RequestIdentity(requestId, idempotencyKey)));
         return requestId;
+    }
+
+    /** Runs a read that prepares the mutation. Its failure proves nothing about an earlier run with the same id or key. */
+    final <T> T readBeforeMutation(
+            VarveClient client, String database, @Nullable String idempotencyKey, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (RejectedException e) {
+            if (suppliedRequestId == null && idempotencyKey == null) {
+                throw e;
+            }
+            beginMutation(client, database, idempotencyKey);
+            throw new IllegalStateException(e.getMessage(), e);
+        }
     }
 
     static Fields describeCommit(CommitResult commit) {

@@ -1,12 +1,15 @@
 package io.varve.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,13 +24,32 @@ final class SnapshotOptions {
             description = "Reads the newest version at a time such as 2027-01-08T12:00:00Z.")
     private @Nullable String time;
 
+    @Option(names = "--tag", paramLabel = "NAME", description = "Reads the version that this tag names.")
+    private @Nullable String tag;
+
+    boolean isSpecified() {
+        long optionCount =
+                Stream.of(version, time, tag).filter(Objects::nonNull).count();
+        checkArgument(optionCount <= 1, "--at-version, --as-of and --tag are mutually exclusive");
+        checkArgument(version == null || version >= 0, "--at-version is %s; expected at least 0", version);
+        return optionCount == 1;
+    }
+
     Snapshot getSnapshot(Database database) {
-        checkArgument(version == null || time == null, "--at-version and --as-of are mutually exclusive");
+        if (!isSpecified()) {
+            return database.getSnapshot();
+        }
         if (version != null) {
-            checkArgument(version >= 0, "--at-version is %s; expected at least 0", version);
             return database.getSnapshot(version);
         }
-        return time == null ? database.getSnapshot() : database.getSnapshot(parseTime(time));
+        return time == null ? database.getSnapshot(requireNonNull(tag)) : database.getSnapshot(parseTime(time));
+    }
+
+    /** Returns the selected version. A version number needs no read, so a mutation can be repeated after it expires. */
+    long resolveVersion(Database database) {
+        return isSpecified() && version != null
+                ? version
+                : getSnapshot(database).getVersion();
     }
 
     private static Instant parseTime(String text) {

@@ -78,7 +78,7 @@ class ClusterCommandsTest {
                 .isEqualTo("database_exists");
         assertThat(runJson("db", "list").parseJson(0).findValuesAsText("name")).contains(database);
 
-        runJson("db", "drop", database).assertExitCode(0);
+        runJson("db", "drop", database, "--yes").assertExitCode(0);
 
         assertThat(runJson("db", "list").parseJson(0).findValuesAsText("name")).doesNotContain(database);
         runJson("db", "describe", database).assertExitCode(1);

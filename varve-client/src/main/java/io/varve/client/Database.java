@@ -2,10 +2,16 @@ package io.varve.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.CreateTag;
+import io.varve.protocol.v1.DeleteTag;
+import io.varve.protocol.v1.EstimateRelease;
+import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.GetOutcome;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.GetTransaction;
 import io.varve.protocol.v1.ListHistory;
+import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
@@ -130,6 +136,15 @@ public final class Database {
                 .awaitResult();
     }
 
+    /** Returns the version that {@code tag} names, or throws {@link NotFoundException}. */
+    public Snapshot getSnapshot(String tag) {
+        return startGetSnapshot(GetSnapshot.newBuilder().setTag(tag)).awaitResult();
+    }
+
+    public CompletableFuture<Snapshot> getSnapshotAsync(String tag) {
+        return startGetSnapshot(GetSnapshot.newBuilder().setTag(tag)).toFuture();
+    }
+
     public CompletableFuture<Snapshot> getSnapshotAsync() {
         return startGetSnapshot(GetSnapshot.newBuilder()).toFuture();
     }
@@ -160,6 +175,87 @@ public final class Database {
     public Listing<VersionInfo> listHistoryFrom(long minVersion) {
         return newHistoryListing(
                 ListHistory.newBuilder().setMinVersion(checkVersion(minVersion)).setOldestFirst(true));
+    }
+
+    /** Returns a feed of the versions after {@code afterVersion}. Creating it sends nothing. */
+    public ChangeFeed watch(long afterVersion) {
+        return new ChangeFeed(this, checkVersion(afterVersion), dispatcher.getTimeout());
+    }
+
+    /** Compares two versions. */
+    public Diff diff(long fromVersion, long toVersion) {
+        return new Diff(this, fromVersion, toVersion);
+    }
+
+    /** Starts a commit that makes the content of {@code version} the latest. */
+    public RestoreBuilder newRestore(long version) {
+        return new RestoreBuilder(this, checkVersion(version));
+    }
+
+    /** Names {@code version}. It is refused if the tag exists. */
+    public TagInfo createTag(String tag, long version) {
+        return startCreateTag(tag, version, "").awaitResult();
+    }
+
+    public TagInfo createTag(String tag, long version, RequestId requestId) {
+        return startCreateTag(tag, version, requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<TagInfo> createTagAsync(String tag, long version) {
+        return startCreateTag(tag, version, "").toFuture();
+    }
+
+    /** Deletes {@code tag} and returns its version. A version below the expiry horizon expires with its last tag. */
+    public long deleteTag(String tag) {
+        return startDeleteTag(tag, "").awaitResult();
+    }
+
+    public long deleteTag(String tag, RequestId requestId) {
+        return startDeleteTag(tag, requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<Long> deleteTagAsync(String tag) {
+        return startDeleteTag(tag, "").toFuture();
+    }
+
+    /** Lists the tags in name order. */
+    public Listing<TagInfo> listTags() {
+        return new Listing<>(PageSources.listTags(this, ""));
+    }
+
+    /**
+     * Permanently removes the untagged versions below {@code beforeVersion}. Their blocks are freed in the background.
+     *
+     * @return the expiry horizon, which stops at the latest version and at the base version of any open transaction
+     */
+    public long expireVersions(long beforeVersion) {
+        return startExpiry(beforeVersion, "").awaitResult();
+    }
+
+    public long expireVersions(long beforeVersion, RequestId requestId) {
+        return startExpiry(beforeVersion, requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<Long> expireVersionsAsync(long beforeVersion) {
+        return startExpiry(beforeVersion, "").toFuture();
+    }
+
+    /** Counts what {@link #expireVersions} would remove, by scanning the block entries of this database. */
+    public ReleaseEstimate estimateExpiry(long beforeVersion) {
+        return ReleaseEstimate.fromPages(listEstimatePages(beforeVersion, false).toList());
+    }
+
+    public CompletableFuture<ReleaseEstimate> estimateExpiryAsync(long beforeVersion) {
+        return listEstimatePages(beforeVersion, false).toListAsync().thenApply(ReleaseEstimate::fromPages);
+    }
+
+    /** Counts what {@link VarveClient#forceDropDatabase} would remove. */
+    public ReleaseEstimate estimateDrop() {
+        return ReleaseEstimate.fromPages(listEstimatePages(0, true).toList());
+    }
+
+    public CompletableFuture<ReleaseEstimate> estimateDropAsync() {
+        return listEstimatePages(0, true).toListAsync().thenApply(ReleaseEstimate::fromPages);
     }
 
     /**
@@ -234,7 +330,39 @@ public final class Database {
                 request.copyTo(Request.newBuilder()).setResolve(Resolve.getDefaultInstance()), Outcome::fromResponse);
     }
 
-    private static long checkVersion(long version) {
+    private Call<TagInfo> startCreateTag(String tag, long version, String requestId) {
+        CreateTag.Builder create = CreateTag.newBuilder().setName(tag).setVersion(checkVersion(version));
+        return startMutation(
+                Request.newBuilder().setRequestId(requestId).setCreateTag(create),
+                response -> new TagInfo(
+                        tag, version, CommitResult.fromResponse(response).commitTime()));
+    }
+
+    private Call<Long> startDeleteTag(String tag, String requestId) {
+        return startMutation(
+                Request.newBuilder()
+                        .setRequestId(requestId)
+                        .setDeleteTag(DeleteTag.newBuilder().setName(tag)),
+                response -> response.getReceipt().getVersion());
+    }
+
+    private Call<Long> startExpiry(long beforeVersion, String requestId) {
+        ExpireVersions.Builder expiry = ExpireVersions.newBuilder().setBeforeVersion(checkVersion(beforeVersion));
+        return startMutation(
+                Request.newBuilder().setRequestId(requestId).setExpireVersions(expiry),
+                response -> response.getReceipt().getVersion());
+    }
+
+    private Listing<ReleaseEstimatePage> listEstimatePages(long beforeVersion, boolean isDrop) {
+        return new Listing<>(PageSources.estimateRelease(
+                this,
+                EstimateRelease.newBuilder()
+                        .setBeforeVersion(checkVersion(beforeVersion))
+                        .setDrop(isDrop)
+                        .build()));
+    }
+
+    static long checkVersion(long version) {
         checkArgument(version >= 0, "Version %s is negative", version);
         return version;
     }

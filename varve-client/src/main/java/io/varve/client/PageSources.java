@@ -6,12 +6,15 @@ import io.varve.client.Listing.Page;
 import io.varve.client.Listing.PageSource;
 import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.DatabasePage;
+import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.HistoryPage;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.ListTables;
+import io.varve.protocol.v1.ListTags;
 import io.varve.protocol.v1.ListTransactions;
+import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TablePage;
 import io.varve.protocol.v1.TransactionPage;
@@ -79,6 +82,30 @@ final class PageSources {
                             page.getHasMore(),
                             last -> listTransactions(database, last.id()));
                 });
+    }
+
+    static PageSource<TagInfo> listTags(Database database, String afterName) {
+        return limit -> database.startRead(
+                Request.newBuilder()
+                        .setListTags(
+                                ListTags.newBuilder().setAfterName(afterName).setLimit(limit)),
+                response -> newPage(
+                        Lists.transform(response.getTagPage().getTagsList(), TagInfo::fromDescriptor),
+                        response.getTagPage().getHasMore(),
+                        last -> listTags(database, last.name())));
+    }
+
+    static PageSource<ReleaseEstimatePage> estimateRelease(Database database, EstimateRelease query) {
+        return limit -> database.startRead(
+                Request.newBuilder().setEstimateRelease(query),
+                response -> newPage(
+                        List.of(response.getReleaseEstimate()),
+                        !response.getReleaseEstimate().getContinuation().isEmpty(),
+                        last -> estimateRelease(
+                                database,
+                                query.toBuilder()
+                                        .setContinuation(last.getContinuation())
+                                        .build())));
     }
 
     private static ListHistory continueAfter(ListHistory query, long version) {

@@ -14,8 +14,13 @@ public class RejectedException extends VarveException {
     static RejectedException fromFailure(Failure failure) {
         return switch (failure.getCode()) {
             case VERSION_CONFLICT, METADATA_CONFLICT -> new VersionConflictException(failure);
-            case DATABASE_NOT_FOUND, TABLE_NOT_FOUND, BLOCK_NOT_FOUND, VERSION_NOT_FOUND, TRANSACTION_NOT_FOUND ->
-                new NotFoundException(failure);
+            case DATABASE_NOT_FOUND,
+                    TABLE_NOT_FOUND,
+                    BLOCK_NOT_FOUND,
+                    VERSION_NOT_FOUND,
+                    TAG_NOT_FOUND,
+                    TRANSACTION_NOT_FOUND -> new NotFoundException(failure);
+            case VERSION_EXPIRED -> new VersionExpiredException(failure);
             case INVALID_ARGUMENT -> new InvalidRequestException(failure);
             default ->
                 RetryPolicy.isTransient(failure.getCode())

@@ -85,20 +85,37 @@ public final class VarveClient implements AutoCloseable {
 
     /** Removes a database and all of its versions. Its idempotency keys stay in use. */
     public CommitResult dropDatabase(String name) {
-        return startDrop(name, "").awaitResult();
+        return startDrop(name, "", false).awaitResult();
     }
 
     /** Drops a database under a request id that the caller saved. */
     public CommitResult dropDatabase(String name, RequestId requestId) {
-        return startDrop(name, requestId.toString()).awaitResult();
+        return startDrop(name, requestId.toString(), false).awaitResult();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name) {
-        return startDrop(name, "").toFuture();
+        return startDrop(name, "", false).toFuture();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name, RequestId requestId) {
-        return startDrop(name, requestId.toString()).toFuture();
+        return startDrop(name, requestId.toString(), false).toFuture();
+    }
+
+    /** Like {@link #dropDatabase}, but deletes tags and aborts open transactions, which otherwise refuse the drop. */
+    public CommitResult forceDropDatabase(String name) {
+        return startDrop(name, "", true).awaitResult();
+    }
+
+    public CommitResult forceDropDatabase(String name, RequestId requestId) {
+        return startDrop(name, requestId.toString(), true).awaitResult();
+    }
+
+    public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name) {
+        return startDrop(name, "", true).toFuture();
+    }
+
+    public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name, RequestId requestId) {
+        return startDrop(name, requestId.toString(), true).toFuture();
     }
 
     /** Returns all databases in name order. The result is not an atomic snapshot. */
@@ -141,9 +158,10 @@ public final class VarveClient implements AutoCloseable {
         return getDatabase(name).startMutation(request, CommitResult::fromResponse);
     }
 
-    private Call<CommitResult> startDrop(String name, String requestId) {
-        Request.Builder request =
-                Request.newBuilder().setRequestId(requestId).setDropDatabase(DropDatabase.getDefaultInstance());
+    private Call<CommitResult> startDrop(String name, String requestId, boolean isForced) {
+        Request.Builder request = Request.newBuilder()
+                .setRequestId(requestId)
+                .setDropDatabase(DropDatabase.newBuilder().setForce(isForced));
         return getDatabase(name).startMutation(request, CommitResult::fromResponse);
     }
 

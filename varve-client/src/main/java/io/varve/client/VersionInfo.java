@@ -4,15 +4,21 @@ import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.TableDelta;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** One version, as its difference from the previous one. Strings that the commit did not set are empty. */
+/**
+ * One version, as its difference from the previous one. Strings that the commit did not set are empty.
+ *
+ * @param restoredVersion for a restore, which lists no changes, the version whose content replaced all tables
+ */
 public record VersionInfo(
         long version,
         Instant commitTime,
         String requestId,
         String idempotencyKey,
         String message,
-        List<Change> changes) {
+        List<Change> changes,
+        OptionalLong restoredVersion) {
     /** The change to one table. Added blocks have consecutive ids from {@code firstBlockId}. */
     public record Change(
             String table,
@@ -43,6 +49,7 @@ public record VersionInfo(
                 manifest.getRequestId(),
                 manifest.getIdempotencyKey(),
                 manifest.getMessage(),
-                manifest.getTablesList().stream().map(Change::fromDelta).toList());
+                manifest.getTablesList().stream().map(Change::fromDelta).toList(),
+                manifest.hasRestoredVersion() ? OptionalLong.of(manifest.getRestoredVersion()) : OptionalLong.empty());
     }
 }

@@ -17,6 +17,9 @@ public final class Limits {
 
     public static final int MAX_MESSAGE_BYTES = 4096;
     public static final int MAX_REQUEST_BYTES = 64 << 20;
+    public static final int MAX_TAGS_PER_DATABASE = 10_000;
+    public static final int MAX_WATCH_WAIT_MILLIS = 20_000;
+    public static final int MAX_CONTINUATION_BYTES = 1024;
     public static final int MAX_PAGE_ENTRIES = 1000;
 
     public static final int MAX_BLOCKS_PER_BATCH = 1000;

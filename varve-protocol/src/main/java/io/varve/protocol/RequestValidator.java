@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Restore;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
 import java.util.HashSet;
@@ -44,6 +46,25 @@ public final class RequestValidator {
             case LIST_DATABASES ->
                 validateOptionalName(
                         "after_database", request.getListDatabases().getAfterDatabase());
+            case GET_SNAPSHOT ->
+                validateOptionalName("Tag name", request.getGetSnapshot().getTag());
+            case LIST_TAGS ->
+                validateOptionalName("after_name", request.getListTags().getAfterName());
+            case DELETE_TAG -> validateName("Tag name", request.getDeleteTag().getName());
+            case CREATE_TAG -> validateTag(request.getCreateTag());
+            case RESTORE -> validateRestore(request.getRestore());
+            case WATCH -> {
+                checkArgument(
+                        request.getWatch().getAfterVersion() >= 0,
+                        "after_version %s is negative",
+                        request.getWatch().getAfterVersion());
+                checkLimit("wait_ms", request.getWatch().getWaitMs(), Limits.MAX_WATCH_WAIT_MILLIS);
+            }
+            case ESTIMATE_RELEASE ->
+                checkLimit(
+                        "Continuation size in bytes",
+                        request.getEstimateRelease().getContinuation().size(),
+                        Limits.MAX_CONTINUATION_BYTES);
             default -> {}
         }
         TransactionValidator.validateRequest(request);
@@ -73,7 +94,8 @@ public final class RequestValidator {
     }
 
     private static void validateIdentity(Request request) {
-        boolean acceptsKey = request.hasCommit() || request.hasGetOutcome() || request.hasResolve();
+        boolean acceptsKey =
+                request.hasCommit() || request.hasRestore() || request.hasGetOutcome() || request.hasResolve();
         if (!request.getIdempotencyKey().isEmpty()) {
             checkArgument(acceptsKey, "Operation %s takes no idempotency_key", request.getOperationCase());
             validateName("Idempotency key", request.getIdempotencyKey());
@@ -87,6 +109,18 @@ public final class RequestValidator {
         if (!request.getRequestId().isEmpty()) {
             RequestId.parse(request.getRequestId());
         }
+    }
+
+    private static void validateTag(CreateTag tag) {
+        validateName("Tag name", tag.getName());
+        checkArgument(
+                !tag.getName().matches("-?[0-9]+"), "Tag name '%s' could be mistaken for a version", tag.getName());
+        checkArgument(tag.hasVersion(), "create_tag has no version");
+    }
+
+    private static void validateRestore(Restore restore) {
+        checkArgument(restore.hasVersion(), "restore has no version");
+        checkLimit("Message size in bytes", Utf8.encodedLength(restore.getMessage()), Limits.MAX_MESSAGE_BYTES);
     }
 
     private static void validateCommit(Commit commit) {

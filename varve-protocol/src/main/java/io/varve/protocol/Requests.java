@@ -8,6 +8,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /** Classifies and routes requests. */
@@ -36,6 +37,8 @@ public final class Requests {
                     RESUME_TRANSACTION,
                     ABORT_TRANSACTION -> Kind.MUTATION;
             case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Kind.READ;
+            case CREATE_TAG, DELETE_TAG, RESTORE, EXPIRE_VERSIONS -> Kind.MUTATION;
+            case LIST_TAGS, WATCH, ESTIMATE_RELEASE -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
             case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->
                 Kind.READ;
@@ -101,5 +104,10 @@ public final class Requests {
             }
         }
         return builder;
+    }
+
+    /** Returns how long a node may hold {@code request} while it has nothing to return. */
+    public static long getWaitNanos(Request request) {
+        return TimeUnit.MILLISECONDS.toNanos(request.getWatch().getWaitMs());
     }
 }

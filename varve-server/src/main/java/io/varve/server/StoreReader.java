@@ -23,6 +23,7 @@ import io.varve.storage.ObjectStore;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Answers reads from the store alone, with or without running nodes. It never writes to the store or closes it. */
@@ -89,7 +90,8 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                     FailureCode.PERMISSION_DENIED,
                     "Operation " + request.getOperationCase() + " requires a node; a store reader is read-only");
         }
-        return blockReader.resolveRead(shard, () -> shards.get(shard).readFromStore(request));
+        Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
+        return blockReader.resolveRead(shard, read.get(), read);
     }
 
     private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {

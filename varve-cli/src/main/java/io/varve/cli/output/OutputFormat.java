@@ -21,4 +21,14 @@ public enum OutputFormat {
         }
         writer.flush();
     }
+
+    /** Writes one element of an endless result on one line. */
+    public void writeLine(Fields element, OutputStream output) throws IOException {
+        if (this == JSON) {
+            writeResult(element, output);
+        } else {
+            output.write(TableWriter.formatLine(element).getBytes(StandardCharsets.UTF_8));
+            output.flush();
+        }
+    }
 }

@@ -35,6 +35,12 @@ final class TableWriter {
         }
     }
 
+    static String formatLine(Fields row) {
+        return row.getValues().values().stream()
+                .map(TableWriter::formatCell)
+                .collect(Collectors.joining(" ".repeat(COLUMN_GAP), "", "\n"));
+    }
+
     private static void writeTable(Fields.Rows table, String separator, Writer writer) throws IOException {
         int[] widths = null;
         for (List<Fields> batch : Iterables.partition(table.rows(), BATCH_ROW_COUNT)) {

@@ -23,7 +23,7 @@ import java.util.List;
 
 /** Records which objects hold referenced blocks. An object without an entry may be reclaimed (R14). */
 public final class BlockRegistry {
-    private static final StateFamily<ObjectEntry> OBJECTS = new StateFamily<>(Family.OBJECTS, ObjectEntry.parser());
+    static final StateFamily<ObjectEntry> OBJECTS = new StateFamily<>(Family.OBJECTS, ObjectEntry.parser());
 
     private BlockRegistry() {}
 
@@ -31,7 +31,7 @@ public final class BlockRegistry {
     public static List<BlockLocation> registerBlocks(Decision decision, Request request) {
         List<BlockLocation> locations = new ArrayList<>();
         if (request.getInternal().getUploadsCount() > 0) {
-            request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload));
+            request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload, List.of()));
             return locateBlocks(request.getInternal().getUploadsList());
         }
         for (TableChange change : Requests.getChanges(request)) {
@@ -42,17 +42,21 @@ public final class BlockRegistry {
         return locations;
     }
 
-    /** Registers the object {@code name}, whose blocks have {@code blockSizes}. */
-    public static void registerObject(WriteBatch batch, String name, List<Integer> blockSizes) {
+    /** Registers the segment {@code name}. {@code checksumSum} is the sum of the CRC-32C values of its blocks. */
+    public static void registerSegment(WriteBatch batch, String name, List<Integer> blockSizes, int checksumSum) {
         OBJECTS.put(
                 batch,
                 Keys.encode(name),
-                ObjectEntry.newBuilder().addAllBlockSizes(blockSizes).build());
+                ObjectEntry.newBuilder()
+                        .addAllBlockSizes(blockSizes)
+                        .setChecksumSum(checksumSum)
+                        .build());
     }
 
     /** Returns the number of referenced blocks in a value of {@link Family#OBJECTS}. */
     public static int countBlocks(ByteString value) {
-        return OBJECTS.parseValue(value).getBlockSizesCount();
+        ObjectEntry entry = OBJECTS.parseValue(value);
+        return entry.getBlockSizesCount() - entry.getReleasedIndexesCount();
     }
 
     public static boolean isRegistered(IndexView view, String name) {
@@ -65,14 +69,21 @@ public final class BlockRegistry {
         SweepSchedule.addSingleSweep(decision, name.substring(0, name.lastIndexOf('/') + 1));
     }
 
-    private static void registerUpload(Decision decision, UploadedObject upload) {
+    static void registerUpload(Decision decision, UploadedObject upload, List<ByteString> relocationKeys) {
         long horizon = ShardCounter.UPLOAD_HORIZON.get(decision.getView());
         if (upload.getGeneration() < horizon) {
             throw new FailureException(
                     FailureCode.UPLOAD_REQUIRED,
                     "Upload generation " + upload.getGeneration() + " is below the horizon " + horizon);
         }
-        registerObject(decision.getBatch(), upload.getObject(), upload.getBlockSizesList());
+        ObjectEntry entry = ObjectEntry.newBuilder()
+                .addAllBlockSizes(upload.getBlockSizesList())
+                .setChecksumSum(upload.getBlockChecksumsList().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum())
+                .addAllRelocationKeys(relocationKeys)
+                .build();
+        OBJECTS.put(decision.getBatch(), Keys.encode(upload.getObject()), entry);
     }
 
     /** Returns the locations of the blocks that {@code uploads} hold, in order. */

@@ -43,10 +43,7 @@ public final class BlockStore {
             return block.toBuilder().clearData().build();
         });
         List<CompletableFuture<UploadedObject>> uploads = groupBlocks(blocks).stream()
-                .map(group -> CompletableFuture.completedFuture(group)
-                        .thenComposeAsync(
-                                body -> uploadObject(shard, generation, body),
-                                store.getEnvironment().getBackgroundExecutor()))
+                .map(group -> uploadObject(shard, generation, group, Urgency.FOREGROUND))
                 .toList();
         return Futures.collectResults(uploads)
                 .thenApply(objects -> stripped.setInternal(
@@ -79,7 +76,17 @@ public final class BlockStore {
         return groups;
     }
 
-    private CompletableFuture<UploadedObject> uploadObject(int shard, long generation, List<ByteString> blocks) {
+    /** Uploads {@code blocks} as one object under a new key. */
+    public CompletableFuture<UploadedObject> uploadObject(
+            int shard, long generation, List<ByteString> blocks, Urgency urgency) {
+        return CompletableFuture.completedFuture(blocks)
+                .thenComposeAsync(
+                        body -> writeObject(shard, generation, body, urgency),
+                        store.getEnvironment().getBackgroundExecutor());
+    }
+
+    private CompletableFuture<UploadedObject> writeObject(
+            int shard, long generation, List<ByteString> blocks, Urgency urgency) {
         byte[] randomBytes = new byte[16];
         store.getEnvironment().getRandom().nextBytes(randomBytes);
         String name = ShardLayout.getDataDirectory(generation) + HexFormat.of().formatHex(randomBytes);
@@ -90,7 +97,7 @@ public final class BlockStore {
         }
         String key = ShardLayout.getShardPrefix(shard) + name;
         ByteBuffer object = store.getFormat().encodeObject(key, ObjectType.DATA, blocks, ByteString.EMPTY);
-        CompletableFuture<Optional<String>> write = store.createObject(key, object, Urgency.FOREGROUND);
+        CompletableFuture<Optional<String>> write = store.createObject(key, object, urgency);
         Cancellable timeout = store.getEventLoop()
                 .schedule(
                         TimeUnit.SECONDS.toNanos(UPLOAD_TIMEOUT_SECONDS),

@@ -2,15 +2,18 @@ package io.varve.engine.fsck;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.block.Relocations;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.manifest.Blocks;
+import io.varve.engine.manifest.StagedCommitter;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.Urgency;
+import io.varve.engine.transaction.Journals;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockContent;
@@ -36,8 +39,8 @@ final class ReferenceCheck {
     /** The registered blocks minus the references to blocks. */
     private long unreferencedBlockCount;
 
-    /** A block of the index entry {@code key}, with its current location. */
-    private record Reference(ByteString key, LocatedBlock block, boolean isRegistered) {}
+    /** A block with its current location. */
+    private record Reference(LocatedBlock block, boolean isRegistered) {}
 
     ReferenceCheck(ShardScanner scanner, ReportBuilder report) {
         this.scanner = scanner;
@@ -85,6 +88,7 @@ final class ReferenceCheck {
     private static List<LocatedBlock> decodeBlocks(Family family, ByteString value) {
         return switch (family) {
             case BLOCKS, REMOVED_BLOCKS -> List.of(Blocks.decodeBlock(family, value));
+            case JOURNALS -> Journals.decodeBlocks(value);
             default -> List.of();
         };
     }
@@ -106,25 +110,23 @@ final class ReferenceCheck {
                             .flatMap(key -> findReferences(view, family, key).stream())
                             .toList();
                 })
-                .thenCompose(references -> Futures.collectResults(references.stream()
-                        .map(reference -> checkBlock(family, reference))
-                        .toList()));
+                .thenCompose(references -> Futures.collectResults(
+                        references.stream().map(this::checkBlock).toList()));
     }
 
     private static List<Reference> findReferences(IndexView view, Family family, ByteString key) {
         ByteString value = view.get(family, key.toByteArray());
-        return value == null
-                ? List.of()
-                : decodeBlocks(family, value).stream()
-                        .map(block -> new Reference(
-                                key,
-                                block,
-                                BlockRegistry.isRegistered(
-                                        view, block.getLocation().getObject())))
-                        .toList();
+        if (value == null || (family == Family.JOURNALS && !Journals.holdsReferences(view, key.toByteArray()))) {
+            return List.of();
+        }
+        return decodeBlocks(family, value).stream()
+                .filter(block -> family != Family.BLOCKS || !StagedCommitter.isUncommitted(view, key.toByteArray()))
+                .map(block -> Relocations.relocateBlock(view, block))
+                .map(block -> new Reference(block, Relocations.isRegistered(view, block.getLocation())))
+                .toList();
     }
 
-    private CompletableFuture<Void> checkBlock(Family family, Reference reference) {
+    private CompletableFuture<Void> checkBlock(Reference reference) {
         unreferencedBlockCount--;
         BlockLocation location = reference.block().getLocation();
         String key = scanner.getKey(location.getObject());
@@ -141,15 +143,14 @@ final class ReferenceCheck {
                         store.getEnvironment().getBackgroundExecutor())
                 .whenCompleteAsync(
                         (ignored, error) -> report.blockCount += error == null ? 1 : 0, store.getEventLoop());
-        return confirmDamage(
-                read, view -> findReferences(view, family, reference.key()).contains(reference), damage -> {
-                    report.addDamage(damage);
-                    if (damage instanceof MissingObjectException) {
-                        report.missingBlockCount++;
-                    } else {
-                        report.corruptBlockCount++;
-                    }
-                });
+        return confirmDamage(read, view -> Relocations.isRegistered(view, location), damage -> {
+            report.addDamage(damage);
+            if (damage instanceof MissingObjectException) {
+                report.missingBlockCount++;
+            } else {
+                report.corruptBlockCount++;
+            }
+        });
     }
 
     private static void verifyContent(String key, LocatedBlock block, ByteString data) {

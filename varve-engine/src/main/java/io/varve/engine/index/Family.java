@@ -19,6 +19,16 @@ public enum Family {
     IDEMPOTENCY_KEYS(9, Access.POINT),
     /** The objects that hold referenced blocks. */
     OBJECTS(10, Access.RANGE),
+    RESTORES(30, Access.RANGE),
+    TAGS(31, Access.RANGE),
+    /** The number of tags of each tagged version. */
+    TAGGED_VERSIONS(32, Access.RANGE),
+    /** The database names that may have entries of expired or dropped versions. */
+    RELEASES(33, Access.RANGE),
+    /** The objects that hold both released and referenced blocks. */
+    REPACKS(34, Access.RANGE),
+    /** The current location of each repacked block, by its original location. */
+    RELOCATIONS(35, Access.RANGE),
     /** The seal slot of each ended epoch. */
     SEALS(11, Access.RANGE),
     OPEN_TRANSACTIONS(20, Access.RESIDENT),

@@ -28,4 +28,9 @@ public interface IndexView {
     default void prefetch(Runnable... reads) {
         prefetch(Arrays.asList(reads));
     }
+
+    /** Loads the pages of {@code keys} in parallel. */
+    default void prefetchKeys(Family family, List<byte[]> keys) {
+        prefetch(keys.stream().<Runnable>map(key -> () -> get(family, key)).toList());
+    }
 }

@@ -19,6 +19,8 @@ public final class IndexWriter implements AutoCloseable {
     private final IndexOptions options;
     private final SectionWriter writer;
     private final MergeScheduler mergeScheduler;
+    private final Map<Family, Long> activeDeletedBytes = new EnumMap<>(Family.class);
+    private final Map<Family, Long> frozenDeletedBytes = new EnumMap<>(Family.class);
     private boolean isFlushing;
 
     /** {@code directory} is relative to the shard prefix, ends in a slash, and is used by no other writer, ever (R2). */
@@ -34,6 +36,13 @@ public final class IndexWriter implements AutoCloseable {
         checkState(index.frozenTable == null, "The index of '%s' already has a frozen table", index.shardPrefix);
         index.frozenTable = index.activeTable;
         index.activeTable = new MemoryTable();
+        frozenDeletedBytes.putAll(activeDeletedBytes);
+        activeDeletedBytes.clear();
+    }
+
+    /** Reports the size of deleted entries, so that a family with many is merged although it does not grow. */
+    public void recordDeletedBytes(Family family, long byteCount) {
+        activeDeletedBytes.merge(family, byteCount, Long::sum);
     }
 
     /**
@@ -67,6 +76,8 @@ public final class IndexWriter implements AutoCloseable {
         sections.forEach(section -> newRuns.computeIfAbsent(section.family, family -> new SortedRun())
                 .appendSection(section));
         newRuns.forEach((family, run) -> index.runs.getRuns(family).add(0, run));
+        frozenDeletedBytes.forEach(mergeScheduler::recordDeletedBytes);
+        frozenDeletedBytes.clear();
         index.frozenTable = null;
         isFlushing = false;
     }

@@ -3,7 +3,9 @@ package io.varve.engine.index;
 import io.varve.protocol.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +23,25 @@ final class MergeScheduler {
     private static final int TIER_SIZE_RATIO = 2;
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** All runs of a family are merged once its deleted entries reach this fraction of its size. */
+    private static final double MAX_DELETED_FRACTION = 0.125;
+
     private final Index index;
     private final SectionWriter writer;
     private final IndexOptions options;
     private final List<Merge> merges = new ArrayList<>();
     private final Queue<Merge> readyMerges = new ArrayDeque<>();
+    private final Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
     private int runningStepCount;
 
     MergeScheduler(Index index, SectionWriter writer, IndexOptions options) {
         this.index = index;
         this.writer = writer;
         this.options = options;
+    }
+
+    void recordDeletedBytes(Family family, long byteCount) {
+        deletedBytes.merge(family, byteCount, Long::sum);
     }
 
     void startDueMerges() {
@@ -49,14 +59,29 @@ final class MergeScheduler {
     private void planMerges(Family family) {
         List<SortedRun> runs = index.runs.getRuns(family);
         runs.removeIf(run -> run.sections.isEmpty() && !isMerging(run));
+        if (deletedBytes.getOrDefault(family, 0L)
+                        > MAX_DELETED_FRACTION
+                                * runs.stream()
+                                        .mapToLong(SortedRun::getLiveSize)
+                                        .sum()
+                && runs.stream().noneMatch(this::isMerging)) {
+            deletedBytes.remove(family);
+            if (runs.size() > 1) {
+                addMerge(family, List.copyOf(runs));
+            }
+        }
         for (int start = 0; start + options.mergeFanIn() <= runs.size(); start++) {
             List<SortedRun> tier = selectTier(runs.subList(start, runs.size()));
             if (tier.size() >= options.mergeFanIn()) {
-                Merge merge = new Merge(index, writer, options, family, tier);
-                merges.add(merge);
-                readyMerges.add(merge);
+                addMerge(family, tier);
             }
         }
+    }
+
+    private void addMerge(Family family, List<SortedRun> inputs) {
+        Merge merge = new Merge(index, writer, options, family, inputs);
+        merges.add(merge);
+        readyMerges.add(merge);
     }
 
     /** Returns the longest prefix of {@code runs} in which no run is much larger than the largest newer one. */

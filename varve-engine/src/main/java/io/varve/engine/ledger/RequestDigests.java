@@ -21,6 +21,9 @@ public final class RequestDigests {
         Requests.getChanges(request).stream()
                 .sorted(Comparator.comparing(TableChange::getTable))
                 .forEachOrdered(change -> putContent(stream, change));
+        if (request.hasRestore()) {
+            stream.putLong(request.getRestore().getVersion());
+        }
         return BlockCodec.encodeHash(stream.get());
     }
 

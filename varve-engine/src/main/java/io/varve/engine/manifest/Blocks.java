@@ -1,6 +1,7 @@
 package io.varve.engine.manifest;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.block.Relocations;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -16,6 +17,8 @@ import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks of a table at a version: those added by it and not removed by it. */
 public final class Blocks {
@@ -28,15 +31,15 @@ public final class Blocks {
         IndexView view = query.getView();
         byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), list.getTable());
         long requestedId = Math.max(list.getAfterBlockId(), list.getAfterBlockId() + 1);
-        TableDefinition definition = openTable(
+        OpenTable table = openTable(
                 query,
                 request.getDatabase(),
                 list.getTable(),
                 list.getVersion(),
-                () -> new BlockCursor(view, tableKey, requestedId, list.getVersion()).nextBlock());
-
+                lineage -> new BlockCursor(view, tableKey, requestedId, lineage).nextBlock());
+        TableDefinition definition = table.definition();
         BlockCursor cursor =
-                new BlockCursor(view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), list.getVersion());
+                new BlockCursor(view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), table.lineage());
         BlockPage.Builder page = BlockPage.newBuilder().setTable(Tables.describeTable(list.getTable(), definition));
         PageBudget budget = new PageBudget(list.getLimit());
         for (LocatedBlock block = cursor.nextBlock();
@@ -53,22 +56,23 @@ public final class Blocks {
         ReadBlock read = request.getReadBlock();
         IndexView view = query.getView();
         byte[] key = Keys.append(Tables.encodeTableKey(request.getDatabase(), read.getTable()), read.getBlockId());
-        TableDefinition definition = openTable(
-                query, request.getDatabase(), read.getTable(), read.getVersion(), () -> view.get(Family.BLOCKS, key));
-
-        LocatedBlock block = LIVE_BLOCKS.get(view, key);
-        if (block == null) {
-            ByteString removed = view.get(Family.REMOVED_BLOCKS, key);
-            if (removed != null && removed.asReadOnlyByteBuffer().getLong() > read.getVersion()) {
-                block = decodeRemovedBlock(removed);
-            }
-        }
+        OpenTable table = openTable(
+                query, request.getDatabase(), read.getTable(), read.getVersion(), lineage -> findBlock(view, key));
+        LocatedBlock block = findBlock(view, key);
         if (block == null
-                || block.getBlock().getAddedVersion() > read.getVersion()
-                || read.getBlockId() < definition.getFirstBlockId()) {
+                || !table.lineage().containsBlock(block)
+                || read.getBlockId() < table.definition().getFirstBlockId()) {
             throw newNotFoundException(read.getTable(), read.getBlockId(), read.getVersion());
         }
-        return Response.newBuilder().setLocatedBlock(block).build();
+        return Response.newBuilder()
+                .setLocatedBlock(Relocations.relocateBlock(view, block))
+                .build();
+    }
+
+    static @Nullable LocatedBlock findBlock(IndexView view, byte[] key) {
+        LocatedBlock block = LIVE_BLOCKS.get(view, key);
+        ByteString removed = block == null ? view.get(Family.REMOVED_BLOCKS, key) : null;
+        return removed == null ? block : decodeRemovedBlock(removed);
     }
 
     static byte[] encodeRemovedBlock(ByteString liveValue, long removedVersion) {
@@ -83,7 +87,9 @@ public final class Blocks {
     }
 
     static LocatedBlock decodeRemovedBlock(ByteString value) {
-        return LIVE_BLOCKS.parseValue(value.substring(Long.BYTES));
+        return LIVE_BLOCKS.parseValue(value.substring(Long.BYTES)).toBuilder()
+                .addRemovedVersions(value.asReadOnlyByteBuffer().getLong())
+                .build();
     }
 
     static FailureException newNotFoundException(String table, long blockId, long version) {
@@ -93,19 +99,23 @@ public final class Blocks {
     }
 
     /** Checks the version and the table, loading their index pages together with those of {@code blockRead}. */
-    private static TableDefinition openTable(
-            Query query, String database, String table, long version, Runnable blockRead) {
+    private static OpenTable openTable(
+            Query query, String database, String table, long version, Consumer<Lineage> blockRead) {
         IndexView view = query.getView();
+        byte[] tableKey = Tables.encodeTableKey(database, table);
+        Lineage lineage = Lineage.load(view, database, version);
         view.prefetch(
                 () -> Versions.getManifest(query, database, version),
-                () -> Tables.findDefinition(view, database, table, version),
-                blockRead);
-        TableDefinition definition = Tables.findDefinition(view, database, table, version);
+                () -> Tables.findDefinition(view, tableKey, lineage),
+                () -> blockRead.accept(lineage));
+        TableDefinition definition = Tables.findDefinition(view, tableKey, lineage);
         if (definition == null) {
             throw new FailureException(
                     FailureCode.TABLE_NOT_FOUND,
                     "Database '" + database + "' has no table '" + table + "' at version " + version);
         }
-        return definition;
+        return new OpenTable(lineage, definition);
     }
+
+    private record OpenTable(Lineage lineage, TableDefinition definition) {}
 }

@@ -1,5 +1,6 @@
 package io.varve.engine.manifest;
 
+import static io.varve.engine.manifest.Tables.hashMetadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -12,8 +13,6 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
-import io.varve.protocol.BlockCodec;
-import io.varve.protocol.Failures;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.Commit;
@@ -61,8 +60,8 @@ public final class Committer {
     }
 
     private void checkPreconditions(Commit commit) {
-        if (commit.hasExpectedVersion() && commit.getExpectedVersion() != database.getVersion()) {
-            throw newConflict(FailureCode.VERSION_CONFLICT, "expected version " + commit.getExpectedVersion());
+        if (commit.hasExpectedVersion()) {
+            Databases.checkVersion(name, database, commit.getExpectedVersion());
         }
         if (!commit.hasTablesUnchanged()) {
             return;
@@ -73,7 +72,8 @@ public final class Committer {
         }
         for (String table : commit.getTablesUnchanged().getTablesList()) {
             TableHead head = Tables.HEADS.get(view, Tables.encodeTableKey(name, table));
-            if (head != null && head.getChangedVersion() > sinceVersion) {
+            if (database.getRestoreVersion() > sinceVersion
+                    || (head != null && head.getChangedVersion() > sinceVersion)) {
                 throw newConflict(
                         FailureCode.VERSION_CONFLICT, "table '" + table + "' changed after version " + sinceVersion);
             }
@@ -97,9 +97,8 @@ public final class Committer {
 
     private TableDelta changeTable(TableChange change, Iterator<BlockLocation> locations) {
         byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
-        TableHead stored = Tables.HEADS.get(view, tableKey);
-        boolean exists =
-                stored != null && !stored.getDropped() && stored.getChangedVersion() > database.getFirstVersion();
+        TableHead stored = Tables.findHead(view, name, database, tableKey);
+        boolean exists = stored != null;
         if (!exists && (change.getDrop() || change.getRemovedBlockIdsCount() > 0)) {
             throw new FailureException(
                     FailureCode.TABLE_NOT_FOUND, "Database '" + name + "' has no table '" + change.getTable() + "'");
@@ -161,16 +160,18 @@ public final class Committer {
 
     private void removeBlocks(TableChange change, byte[] tableKey, long firstBlockId) {
         view.prefetch(change.getRemovedBlockIdsList().stream()
-                .<Runnable>map(blockId -> () -> view.get(Family.BLOCKS, Keys.append(tableKey, blockId)))
+                .<Runnable>map(blockId -> () -> Blocks.findBlock(view, Keys.append(tableKey, blockId)))
                 .toList());
+        Lineage lineage = new Lineage(view, name, database, database.getVersion());
         for (long blockId : change.getRemovedBlockIdsList()) {
             byte[] key = Keys.append(tableKey, blockId);
-            ByteString block = view.get(Family.BLOCKS, key);
-            if (block == null || blockId < firstBlockId || blockId >= StagedCommitter.getFirstUncommittedId(database)) {
+            LocatedBlock block = Blocks.findBlock(view, key);
+            if (block == null || blockId < firstBlockId || !lineage.containsBlock(block)) {
                 throw Blocks.newNotFoundException(change.getTable(), blockId, database.getVersion());
             }
             decision.getBatch().delete(Family.BLOCKS, key);
-            decision.getBatch().put(Family.REMOVED_BLOCKS, key, Blocks.encodeRemovedBlock(block, version));
+            decision.getBatch()
+                    .put(Family.REMOVED_BLOCKS, key, Blocks.encodeRemovedBlock(block.toByteString(), version));
         }
     }
 
@@ -193,11 +194,6 @@ public final class Committer {
     }
 
     private FailureException newConflict(FailureCode code, String detail) {
-        String message = "Database '" + name + "' is at version " + database.getVersion() + "; " + detail;
-        return new FailureException(Failures.newFailure(code, message).setCurrentVersion(database.getVersion()));
-    }
-
-    private static ByteString hashMetadata(ByteString metadata) {
-        return metadata.isEmpty() ? metadata : BlockCodec.hashContent(metadata.toByteArray());
+        return Databases.newConflict(code, name, database, detail);
     }
 }

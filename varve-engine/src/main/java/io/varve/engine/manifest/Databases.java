@@ -9,6 +9,7 @@ import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.Failures;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.DatabasePage;
 import io.varve.protocol.v1.FailureCode;
@@ -16,6 +17,7 @@ import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, drops, finds and lists databases. */
 public final class Databases {
@@ -35,13 +37,25 @@ public final class Databases {
                 .setVersion(version)
                 .setFirstVersion(version)
                 .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
+        if (previous != null) {
+            // Publishing the version deletes the entries of a commit that the drop interrupted.
+            database.setPreparedCommit(previous.getPreparedCommit());
+        }
         return Response.newBuilder()
                 .setReceipt(publishVersion(decision, request, database, Manifest.newBuilder()))
                 .build();
     }
 
-    public static Response dropDatabase(Decision decision, Request request) {
+    public static Response dropDatabase(Decision decision, Request request, boolean hasOpenTransaction) {
         DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
+        if (!request.getDropDatabase().getForce() && (hasOpenTransaction || database.getTagCount() > 0)) {
+            throw new FailureException(
+                    FailureCode.DATABASE_IN_USE,
+                    "Database '" + request.getDatabase() + "' has "
+                            + (hasOpenTransaction ? "open transactions" : "tags")
+                            + ", so only a forced drop removes it");
+        }
+        ReleaseQueue.addDatabase(decision, request.getDatabase());
         putDatabase(decision, request.getDatabase(), database.toBuilder().setDropped(true));
         return Response.newBuilder()
                 .setReceipt(newReceipt(request, database.getVersion(), decision.getWallTimeMillis()))
@@ -69,9 +83,25 @@ public final class Databases {
                 .build();
     }
 
+    /** Returns the entry of a name, also if its database was dropped. */
+    static @Nullable DatabaseEntry findEntry(IndexView view, String name) {
+        return DATABASES.get(view, Keys.encode(name));
+    }
+
+    static void checkVersion(String name, DatabaseEntry database, long expectedVersion) {
+        if (expectedVersion != database.getVersion()) {
+            throw newConflict(FailureCode.VERSION_CONFLICT, name, database, "expected version " + expectedVersion);
+        }
+    }
+
+    static FailureException newConflict(FailureCode code, String name, DatabaseEntry database, String detail) {
+        String message = "Database '" + name + "' is at version " + database.getVersion() + "; " + detail;
+        return new FailureException(Failures.newFailure(code, message).setCurrentVersion(database.getVersion()));
+    }
+
     /** Returns the entry of an existing database, or fails with {@code DATABASE_NOT_FOUND}. */
     public static DatabaseEntry getDatabase(IndexView view, String name) {
-        DatabaseEntry database = DATABASES.get(view, Keys.encode(name));
+        DatabaseEntry database = findEntry(view, name);
         if (database == null || database.getDropped()) {
             throw new FailureException(FailureCode.DATABASE_NOT_FOUND, "Database '" + name + "' does not exist");
         }
@@ -80,7 +110,7 @@ public final class Databases {
 
     /** Returns whether the database that had {@code version} was dropped. */
     public static boolean isDroppedSince(IndexView view, String name, long version) {
-        DatabaseEntry database = DATABASES.get(view, Keys.encode(name));
+        DatabaseEntry database = findEntry(view, name);
         return database == null || database.getDropped() || version < database.getFirstVersion();
     }
 
@@ -100,7 +130,7 @@ public final class Databases {
         return newReceipt(request, database.getVersion(), timeMillis);
     }
 
-    private static CommitReceipt.Builder newReceipt(Request request, long version, long timeMillis) {
+    static CommitReceipt.Builder newReceipt(Request request, long version, long timeMillis) {
         return CommitReceipt.newBuilder()
                 .setVersion(version)
                 .setCommitTimeMs(timeMillis)

@@ -1,5 +1,7 @@
 package io.varve.engine.manifest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
@@ -9,6 +11,7 @@ import io.varve.engine.format.JournalEntry;
 import io.varve.engine.format.PreparedCommit;
 import io.varve.engine.format.PreparedTable;
 import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.IncompleteCommitException;
@@ -21,6 +24,7 @@ import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableChange;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -71,6 +75,12 @@ public final class StagedCommitter {
         return database.hasPreparedCommit()
                 ? database.getPreparedCommit().getFirstBlockId()
                 : database.getNextBlockId();
+    }
+
+    /** Returns whether the entry {@code key} of {@link Family#BLOCKS} belongs to an unfinished commit. */
+    public static boolean isUncommitted(IndexView view, byte[] key) {
+        DatabaseEntry database = requireNonNull(Databases.findEntry(view, Keys.decodeName(key, 0)));
+        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) >= getFirstUncommittedId(database);
     }
 
     /** Deletes the block entries of an unfinished commit, which would otherwise appear in the next version. */

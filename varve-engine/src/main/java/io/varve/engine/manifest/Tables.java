@@ -1,5 +1,7 @@
 package io.varve.engine.manifest;
 
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
 import io.varve.engine.index.Cursor;
@@ -8,6 +10,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.BlockCodec;
 import io.varve.protocol.v1.ListTables;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -27,6 +30,7 @@ public final class Tables {
         IndexView view = query.getView();
         ListTables list = request.getListTables();
         Versions.getManifest(query, request.getDatabase(), list.getVersion());
+        Lineage lineage = Lineage.load(view, request.getDatabase(), list.getVersion());
         byte[] databaseKey = Keys.encode(request.getDatabase());
         PageBudget budget = new PageBudget(list.getLimit());
         TablePage.Builder page = TablePage.newBuilder();
@@ -40,7 +44,7 @@ public final class Tables {
                 break;
             }
             table = Keys.decodeName(nextTable.getKey(), databaseKey.length);
-            TableDefinition definition = findDefinition(view, request.getDatabase(), table, list.getVersion());
+            TableDefinition definition = findDefinition(view, Keys.append(databaseKey, table), lineage);
             if (definition != null && budget.tryAdd(definition)) {
                 page.addTables(describeTable(table, definition));
             }
@@ -50,15 +54,49 @@ public final class Tables {
                 .build();
     }
 
-    /** Returns the definition of a table at {@code version}, or null if the table does not exist at that version. */
-    static @Nullable TableDefinition findDefinition(IndexView view, String database, String table, long version) {
-        byte[] tableKey = encodeTableKey(database, table);
+    /** Returns the definition of a table in the version of {@code lineage}, or null if the table does not exist there. */
+    static @Nullable TableDefinition findDefinition(IndexView view, byte[] tableKey, Lineage lineage) {
+        TableDefinition definition = findLastDefinition(view, tableKey, lineage);
+        return definition == null || definition.getDropped() ? null : definition;
+    }
+
+    /** Returns the last definition or drop of a table that a member of {@code lineage} wrote. */
+    static @Nullable TableDefinition findLastDefinition(IndexView view, byte[] tableKey, Lineage lineage) {
+        long version = lineage.getVersion();
+        while (version >= 0) {
+            TableDefinition definition =
+                    DEFINITIONS.getFirst(view, encodeDefinitionKey(tableKey, version), Keys.getPrefixEnd(tableKey));
+            if (definition == null || lineage.containsVersion(definition.getVersion())) {
+                return definition;
+            }
+            version = lineage.findFloor(definition.getVersion());
+        }
+        return null;
+    }
+
+    /** Returns the latest state of a table, or null if the table does not exist in the latest version. */
+    static @Nullable TableHead findHead(IndexView view, String name, DatabaseEntry database, byte[] tableKey) {
+        TableHead stored = HEADS.get(view, tableKey);
+        if (stored == null || stored.getChangedVersion() < database.getFirstVersion()) {
+            return null;
+        }
+        if (stored.getChangedVersion() > database.getRestoreVersion()) {
+            return stored.getDropped() ? null : stored;
+        }
         TableDefinition definition =
-                DEFINITIONS.getFirst(view, encodeDefinitionKey(tableKey, version), Keys.getPrefixEnd(tableKey));
-        boolean exists = definition != null
-                && !definition.getDropped()
-                && !Databases.isDroppedSince(view, database, definition.getVersion());
-        return exists ? definition : null;
+                findDefinition(view, tableKey, new Lineage(view, name, database, database.getVersion()));
+        return definition == null
+                ? null
+                : TableHead.newBuilder()
+                        .setChangedVersion(database.getRestoreVersion())
+                        .setDefinitionVersion(definition.getVersion())
+                        .setFirstBlockId(definition.getFirstBlockId())
+                        .setMetadataHash(hashMetadata(definition.getMetadata()))
+                        .build();
+    }
+
+    static ByteString hashMetadata(ByteString metadata) {
+        return metadata.isEmpty() ? metadata : BlockCodec.hashContent(metadata.toByteArray());
     }
 
     static TableDescriptor describeTable(String table, TableDefinition definition) {

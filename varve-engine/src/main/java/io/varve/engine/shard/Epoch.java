@@ -51,6 +51,10 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final SharedBarrier leadershipBarrier;
     private final Listener listener;
     private volatile Progress progress;
+
+    /** The sum of the checksums of the blocks in the open segment. */
+    private int openChecksumSum;
+
     private @Nullable LeadershipLostException endCause;
 
     Epoch(ShardLog log, LogPosition start, Index index, long startTimeMillis, Listener listener) {
@@ -86,6 +90,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     void applyDecision(Decision decision) {
+        openChecksumSum += decision.getInlineChecksumSum();
         applyBatch(decision.getBatch(), decision.getInlineBlocks());
     }
 
@@ -147,10 +152,12 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         ShardCounter.CLOCK.set(batch, clock.getTimeMillis());
         LogRetention.recordSegment(batch, position, clock.getTimeMillis());
         if (!blocks.isEmpty()) {
-            BlockRegistry.registerObject(
+            BlockRegistry.registerSegment(
                     batch,
                     ShardLayout.getSlotName(position),
-                    blocks.stream().map(ByteString::size).toList());
+                    blocks.stream().map(ByteString::size).toList(),
+                    openChecksumSum);
+            openChecksumSum = 0;
         }
         ByteString records = batch.toRecords();
         index.applyRecords(records);

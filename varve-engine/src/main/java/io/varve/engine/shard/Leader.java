@@ -27,6 +27,7 @@ final class Leader {
 
     private final Epoch epoch;
     private final Maintenance maintenance;
+    private final Watchers watchers;
     private final UploadGenerations uploadGenerations;
     private final CommitStepper commitStepper;
     private final Admission admission = new Admission();
@@ -34,6 +35,7 @@ final class Leader {
 
     Leader(Epoch epoch, Root root, EngineOptions options) {
         this.epoch = epoch;
+        this.watchers = new Watchers(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
         this.commitStepper = new CommitStepper(
                 epoch.getLog().store().getEventLoop(),
@@ -44,6 +46,10 @@ final class Leader {
 
     /** Answers {@code request} by completing {@code reply}. */
     void executeRequest(Request request, CompletableFuture<Response> reply) {
+        if (Requests.getWaitNanos(request) > 0) {
+            watchers.holdRequest(request, reply, this::executeRequest);
+            return;
+        }
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         long blockBytes = Requests.countBlockBytes(request);
         if (!Requests.fitsInline(request, inlineCommitBytes)
@@ -71,6 +77,7 @@ final class Leader {
 
     void close() {
         maintenance.close();
+        watchers.close();
     }
 
     private CompletableFuture<Response> evaluateRequest(IndexView view, Request request, boolean isMutation) {
@@ -97,6 +104,7 @@ final class Leader {
             return commitStepper.scheduleNextStep(request);
         }
         epoch.applyDecision(decision);
+        watchers.notifyWaiters(request.getDatabase());
         // A durable record proves leadership. An answer without one, such as a replay, needs the root read.
         return releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());
     }

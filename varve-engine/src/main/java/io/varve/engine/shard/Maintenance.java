@@ -7,6 +7,7 @@ import io.varve.engine.index.IndexWriter;
 import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
+import io.varve.engine.reclaim.Releaser;
 import io.varve.engine.reclaim.Sweeper;
 import io.varve.engine.reclaim.UploadGenerations;
 import io.varve.engine.transaction.TransactionTimers;
@@ -50,6 +51,10 @@ final class Maintenance {
         repeatTask("upload rotation", TIMER_INTERVAL, uploadGenerations::rotateIfDue);
         tickClock();
         saveClockAfter(ShardClock.TICK_INTERVAL);
+        repeatTask(
+                "release",
+                options.sweepInterval(),
+                new Releaser(epoch.getLog(), epoch, uploadGenerations, indexWriter, options.index())::runRound);
         repeatTask("queued sweep", options.sweepInterval(), sweeper::sweepDueDirectories);
         repeatTask("checkpoint sweep", options.sweepInterval(), sweeper::sweepBehindCheckpoint);
     }

@@ -1,12 +1,17 @@
 package io.varve.engine.shard;
 
+import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.Deduplicator;
 import io.varve.engine.ledger.Outcomes;
 import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.manifest.Blocks;
 import io.varve.engine.manifest.Committer;
 import io.varve.engine.manifest.Databases;
+import io.varve.engine.manifest.Expiry;
+import io.varve.engine.manifest.History;
+import io.varve.engine.manifest.Restorer;
 import io.varve.engine.manifest.Tables;
+import io.varve.engine.manifest.Tags;
 import io.varve.engine.manifest.Versions;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
@@ -21,6 +26,7 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.storage.StorageException;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,10 +59,18 @@ final class Operations {
             case ROLLBACK_TRANSACTION -> Transactions.rollBackTransaction(decision, request);
             case RESUME_TRANSACTION -> Transactions.resumeTransaction(decision, request);
             case ABORT_TRANSACTION -> Transactions.abortTransaction(decision, request);
+            case CREATE_TAG -> Tags.createTag(decision, request);
+            case DELETE_TAG -> Tags.deleteTag(decision, request);
+            case RESTORE -> Restorer.decideRestore(decision, request);
+            case EXPIRE_VERSIONS ->
+                Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));
             case CREATE_DATABASE -> Databases.createDatabase(decision, request);
             case DROP_DATABASE -> {
                 Transactions.abortAllTransactions(decision, request.getDatabase());
-                yield Databases.dropDatabase(decision, request);
+                yield Databases.dropDatabase(
+                        decision,
+                        request,
+                        findMinBaseVersion(decision.getView(), request).isPresent());
             }
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a mutation");
         };
@@ -65,7 +79,11 @@ final class Operations {
     static Response answerQuery(Query query, Request request) {
         return switch (request.getOperationCase()) {
             case GET_SNAPSHOT -> Versions.getSnapshot(query, request);
-            case LIST_HISTORY -> Versions.listHistory(query, request);
+            case LIST_HISTORY -> History.listHistory(query, request);
+            case WATCH -> History.listChanges(query, request);
+            case LIST_TAGS -> Tags.listTags(query, request);
+            case ESTIMATE_RELEASE ->
+                Expiry.estimateRelease(query, request, findMinBaseVersion(query.getView(), request));
             case LIST_TABLES -> Tables.listTables(query, request);
             case LIST_BLOCKS -> Blocks.listBlocks(query, request);
             case READ_BLOCK -> Blocks.locateBlock(query, request);
@@ -93,5 +111,9 @@ final class Operations {
         }
         LOGGER.error("Request failed unexpectedly", cause);
         return Failures.newResponse(FailureCode.INTERNAL, cause.toString());
+    }
+
+    private static OptionalLong findMinBaseVersion(IndexView view, Request request) {
+        return Transactions.findMinBaseVersion(view, request.getDatabase());
     }
 }

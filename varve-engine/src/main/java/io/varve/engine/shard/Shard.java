@@ -14,6 +14,7 @@ import io.varve.engine.state.Query;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Shard {
     private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
     private static final ShardStatus NOT_LEADING = new ShardStatus(false, 0, 0, 0);
+    private static final long STORE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -76,7 +78,19 @@ public final class Shard {
         return callOnLoop(() -> replica.catchUp()
                         .thenCompose(
                                 ignored -> replica.readState(view -> Operations.answerQuery(new Query(view), request))))
-                .exceptionally(Operations::describeError);
+                .exceptionally(Operations::describeError)
+                .thenCompose(response -> delayIfUnchanged(request, response));
+    }
+
+    /** Without a leader a watcher polls the store, at a rate that this bounds. */
+    private CompletableFuture<Response> delayIfUnchanged(Request request, Response response) {
+        if (!request.hasWatch()
+                || response.hasFailure()
+                || response.getHistoryPage().getManifestsCount() > 0) {
+            return CompletableFuture.completedFuture(response);
+        }
+        long delayNanos = Math.min(Requests.getWaitNanos(request), STORE_POLL_INTERVAL_NANOS);
+        return CompletableFuture.supplyAsync(() -> response, task -> eventLoop.schedule(delayNanos, task));
     }
 
     /** Reads which leader the root names. */

@@ -21,6 +21,7 @@ public final class Decision {
     private final List<ByteString> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
     private long inlineBytes;
+    private int inlineChecksumSum;
 
     public Decision(IndexView view, LogWriter writer, long wallTimeMillis, long shardTimeMillis) {
         this.view = view;
@@ -63,6 +64,7 @@ public final class Decision {
                 .build();
         inlineBlocks.add(block);
         inlineBytes += block.size();
+        inlineChecksumSum += location.getChecksum();
         return location;
     }
 
@@ -70,10 +72,15 @@ public final class Decision {
         return inlineBlocks;
     }
 
+    public int getInlineChecksumSum() {
+        return inlineChecksumSum;
+    }
+
     /** Drops the records and blocks added so far. */
     public void discardEffects() {
         batch = new WriteBatch();
         inlineBlocks.clear();
         inlineBytes = 0;
+        inlineChecksumSum = 0;
     }
 }

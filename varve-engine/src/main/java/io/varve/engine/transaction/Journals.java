@@ -1,5 +1,7 @@
 package io.varve.engine.transaction;
 
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.JournalEntry;
 import io.varve.engine.index.Family;
@@ -8,13 +10,16 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Limits;
+import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.TransactionDescriptor;
 import io.varve.protocol.v1.UploadedObject;
 import java.util.Iterator;
+import java.util.List;
 
 /** The staged batches of transactions. An entry holds the only reference to its objects until the commit. */
-final class Journals {
+public final class Journals {
     private static final StateFamily<JournalEntry> ENTRIES = new StateFamily<>(Family.JOURNALS, JournalEntry.parser());
 
     private Journals() {}
@@ -79,5 +84,28 @@ final class Journals {
             throw transaction.newRefusal(
                     FailureCode.TRANSACTION_TOO_LARGE, "would have " + value + " " + unit + "; the limit is " + limit);
         }
+    }
+
+    /** Decodes a value of {@link Family#JOURNALS}. Staged blocks have no id and no version. */
+    public static List<LocatedBlock> decodeBlocks(ByteString value) {
+        JournalEntry entry = ENTRIES.parseValue(value);
+        return Streams.zip(
+                        entry.getBatch().getChangesList().stream()
+                                .flatMap(change -> change.getAddedBlocksList().stream()),
+                        BlockRegistry.locateBlocks(entry.getUploadsList()).stream(),
+                        (block, location) -> LocatedBlock.newBuilder()
+                                .setBlock(BlockDescriptor.newBuilder()
+                                        .setContentHash(block.getContentHash())
+                                        .setUncompressedSize(block.getUncompressedSize()))
+                                .setLocation(location)
+                                .build())
+                .toList();
+    }
+
+    /** Returns whether the entry {@code key} still holds its references, which a commit transfers to the version. */
+    public static boolean holdsReferences(IndexView view, byte[] key) {
+        String database = Keys.decodeName(key, 0);
+        TransactionKey transaction = new TransactionKey(database, Keys.decodeName(key, Keys.encode(database).length));
+        return TransactionState.load(view, transaction).descriptor.getState() != TransactionDescriptor.State.COMMITTED;
     }
 }

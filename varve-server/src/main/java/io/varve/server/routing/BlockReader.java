@@ -34,14 +34,18 @@ public final class BlockReader {
                 .buildAsync();
     }
 
-    /** Runs {@code read}. If it answers with a location, returns that block, and runs it again if the object is gone. */
-    public CompletableFuture<Response> resolveRead(int shard, Supplier<CompletableFuture<Response>> read) {
-        return resolveRead(shard, read, 1);
+    /** If {@code read} answers with a location, returns that block. If the object is gone, {@code storeRead} locates the block again: a deposed leader would repeat the outdated location. */
+    public CompletableFuture<Response> resolveRead(
+            int shard, CompletableFuture<Response> read, Supplier<CompletableFuture<Response>> storeRead) {
+        return resolveRead(shard, read, storeRead, 1);
     }
 
     private CompletableFuture<Response> resolveRead(
-            int shard, Supplier<CompletableFuture<Response>> read, int locateCount) {
-        return read.get().thenCompose(response -> {
+            int shard,
+            CompletableFuture<Response> read,
+            Supplier<CompletableFuture<Response>> storeRead,
+            int locateCount) {
+        return read.thenCompose(response -> {
             if (!response.hasLocatedBlock()) {
                 return CompletableFuture.completedFuture(response);
             }
@@ -49,7 +53,7 @@ public final class BlockReader {
             return budget.runOperation(block.getLocation().getSize(), () -> readBlock(shard, block))
                     .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
                                     && locateCount < MAX_LOCATE_COUNT
-                            ? resolveRead(shard, read, locateCount + 1)
+                            ? resolveRead(shard, storeRead.get(), storeRead, locateCount + 1)
                             : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error)));
         });
     }

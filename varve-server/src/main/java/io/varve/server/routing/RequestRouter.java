@@ -90,7 +90,10 @@ public final class RequestRouter {
         if (Requests.getKind(request) == Requests.Kind.READ) {
             return budget.runOperation(
                     request.getSerializedSize(),
-                    () -> blockReader.resolveRead(route.getIndex(), () -> sendRead(route, request)));
+                    () -> blockReader.resolveRead(
+                            route.getIndex(),
+                            sendRead(route, request),
+                            () -> route.getShard().readFromStore(request)));
         }
         if (Requests.hasReservedCapacity(request)) {
             return reservedBudget.runOperation(request.getSerializedSize(), () -> sendToLeader(route, request));
@@ -118,7 +121,8 @@ public final class RequestRouter {
                 .awaitResponse(
                         leaderCaller.sendAttempt(route, destination, request),
                         eventLoop,
-                        destination.isLocal() ? LOCAL_HEDGE_DELAY_NANOS : REMOTE_HEDGE_DELAY_NANOS);
+                        Requests.getWaitNanos(request)
+                                + (destination.isLocal() ? LOCAL_HEDGE_DELAY_NANOS : REMOTE_HEDGE_DELAY_NANOS));
     }
 
     private CompletableFuture<Response> compressAndSend(ShardRoute route, Request request) {

@@ -1,0 +1,50 @@
+package io.varve.cli;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.cli.output.Fields;
+import io.varve.cli.output.TerminalText;
+import io.varve.client.ReleaseEstimate;
+import java.io.Console;
+import java.util.Optional;
+import java.util.function.Supplier;
+import picocli.CommandLine.Option;
+
+/** The options of commands that remove versions permanently. */
+final class ConfirmationOptions {
+    @Option(names = "--dry-run", description = "Prints what would be removed, and changes nothing.")
+    private boolean isDryRun;
+
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Does not ask for confirmation.")
+    private boolean isConfirmed;
+
+    /** Returns the estimate for a dry run. Otherwise runs {@code mutation} once it is confirmed. */
+    Fields runConfirmed(String database, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
+        if (isDryRun) {
+            ReleaseEstimate estimate = estimator.get();
+            return new Fields()
+                    .add("dry_run", true)
+                    .add("horizon", estimate.horizon())
+                    .add("version_count", estimate.versionCount())
+                    .add("tagged_version_count", estimate.taggedVersionCount())
+                    .add("block_count", estimate.blockCount())
+                    .add("stored_bytes", estimate.storedBytes());
+        }
+        if (!isConfirmed) {
+            Console console = Optional.ofNullable(System.console())
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "Confirmation requires a terminal; pass --yes, or --dry-run to see the effect"));
+            ReleaseEstimate estimate = estimator.get();
+            String answer = console.readLine(
+                    "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'? [y/N] ",
+                    estimate.versionCount(),
+                    estimate.blockCount(),
+                    estimate.storedBytes(),
+                    TerminalText.escapeLines(database));
+            checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
+        }
+        return mutation.get();
+    }
+}

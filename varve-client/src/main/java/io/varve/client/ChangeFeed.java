@@ -1,0 +1,80 @@
+package io.varve.client;
+
+import com.google.common.collect.AbstractIterator;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Watch;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The versions of a database in order, each exactly once. Its only state is the last version returned, so it continues
+ * across any failover, and after an {@link UnavailableException} the caller may simply poll again. A poll throws {@link
+ * VersionExpiredException} if the next version has expired, and {@link NotFoundException} if the database was dropped.
+ * Polls must not overlap.
+ */
+public final class ChangeFeed implements Iterable<VersionInfo> {
+    /** Below the time after which the client re-sends an unanswered request. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+
+    private final Database database;
+    private final int waitMillis;
+    private volatile long lastVersion;
+
+    ChangeFeed(Database database, long afterVersion, Duration callTimeout) {
+        this.database = database;
+        this.waitMillis = (int) Math.min(MAX_WAIT.toMillis(), callTimeout.toMillis() / 2);
+        this.lastVersion = afterVersion;
+    }
+
+    /** Returns the last version returned. Pass it to {@link Database#watch} to continue in another process. */
+    public long getLastVersion() {
+        return lastVersion;
+    }
+
+    /** Returns the next versions as soon as there are any, or an empty list after about a second. */
+    public List<VersionInfo> poll() {
+        return advancePast(startPoll().awaitResult());
+    }
+
+    public CompletableFuture<List<VersionInfo>> pollAsync() {
+        return startPoll().toFuture().thenApply(this::advancePast);
+    }
+
+    /** Returns an endless iterator that blocks until the next version exists. */
+    @Override
+    public Iterator<VersionInfo> iterator() {
+        return new AbstractIterator<>() {
+            private Iterator<VersionInfo> page = Collections.emptyIterator();
+
+            @Override
+            protected VersionInfo computeNext() {
+                while (!page.hasNext()) {
+                    page = startPoll().awaitResult().iterator();
+                }
+                VersionInfo version = page.next();
+                lastVersion = version.version();
+                return version;
+            }
+        };
+    }
+
+    private Call<List<VersionInfo>> startPoll() {
+        return database.startRead(
+                Request.newBuilder()
+                        .setWatch(
+                                Watch.newBuilder().setAfterVersion(lastVersion).setWaitMs(waitMillis)),
+                response -> response.getHistoryPage().getManifestsList().stream()
+                        .map(VersionInfo::fromManifest)
+                        .toList());
+    }
+
+    private List<VersionInfo> advancePast(List<VersionInfo> versions) {
+        if (!versions.isEmpty()) {
+            lastVersion = versions.get(versions.size() - 1).version();
+        }
+        return versions;
+    }
+}

@@ -1,0 +1,152 @@
+package io.varve.engine.block;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.varve.engine.block.BlockRegistry.OBJECTS;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.ObjectEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.UploadedObject;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Releases single blocks of shared objects, and records where repacking moved the others. A block entry keeps its
+ * original location for life, and one relocation maps that to the current one.
+ */
+public final class Relocations {
+    private static final StateFamily<BlockLocation> RELOCATIONS =
+            new StateFamily<>(Family.RELOCATIONS, BlockLocation.parser());
+
+    private Relocations() {}
+
+    /** Returns the entry {@code block} with its current location. */
+    public static LocatedBlock relocateBlock(IndexView view, LocatedBlock block) {
+        return block.toBuilder()
+                .setLocation(resolveLocation(view, block.getLocation()))
+                .build();
+    }
+
+    private static BlockLocation resolveLocation(IndexView view, BlockLocation original) {
+        return Objects.requireNonNullElse(RELOCATIONS.get(view, encodeKey(original)), original);
+    }
+
+    /** Returns whether the registry protects the block at the current location {@code location}. */
+    public static boolean isRegistered(IndexView view, BlockLocation location) {
+        ObjectEntry entry = OBJECTS.get(view, Keys.encode(location.getObject()));
+        if (entry == null) {
+            return false;
+        }
+        int index = Arrays.binarySearch(
+                new BlockObject(location.getObject(), entry).computeOffsets(), location.getOffset());
+        return index >= 0 && !entry.getReleasedIndexesList().contains(index);
+    }
+
+    /** Releases the blocks whose entries, which held {@code originals}, this decision deletes. Call it at most once. */
+    public static void releaseBlocks(Decision decision, List<BlockLocation> originals) {
+        IndexView view = decision.getView();
+        view.prefetchKeys(Family.RELOCATIONS, Lists.transform(originals, Relocations::encodeKey));
+        Map<String, List<Long>> offsetsByObject = new LinkedHashMap<>();
+        for (BlockLocation original : originals) {
+            BlockLocation location = resolveLocation(view, original);
+            if (!location.equals(original)) {
+                decision.getBatch().delete(Family.RELOCATIONS, encodeKey(original));
+            }
+            offsetsByObject
+                    .computeIfAbsent(location.getObject(), name -> new ArrayList<>())
+                    .add(location.getOffset());
+        }
+        for (BlockObject object : loadObjects(view, List.copyOf(offsetsByObject.keySet()))) {
+            releaseOffsets(decision, object, requireNonNull(offsetsByObject.get(object.name())));
+        }
+    }
+
+    /** Returns up to {@code maxCount} objects after {@code afterName} that have both released and referenced blocks. */
+    public static List<BlockObject> findPartlyReleased(IndexView view, String afterName, int maxCount) {
+        Cursor cursor = view.scan(Family.REPACKS, Keys.getPrefixEnd(Keys.encode(afterName)), Keys.getNamesEnd());
+        List<String> names = new ArrayList<>();
+        while (names.size() < maxCount && cursor.next()) {
+            names.add(Keys.decodeName(cursor.getKey(), 0));
+        }
+        return loadObjects(view, names);
+    }
+
+    /** Replaces {@code sources} with {@code upload}, which holds their referenced blocks in order. */
+    public static void replaceObjects(Decision decision, List<BlockObject> sources, UploadedObject upload) {
+        List<ByteString> keys = new ArrayList<>();
+        List<BlockObject> current = loadObjects(decision.getView(), Lists.transform(sources, BlockObject::name));
+        checkState(current.equals(sources), "The sources of '%s' changed during repacking", upload.getObject());
+        for (BlockObject source : sources) {
+            keys.addAll(source.getRelocationKeys());
+            decision.getBatch().delete(Family.REPACKS, Keys.encode(source.name()));
+            BlockRegistry.releaseObject(decision, source.name());
+        }
+        BlockRegistry.registerUpload(decision, upload, keys);
+        List<BlockLocation> locations = BlockRegistry.locateBlocks(List.of(upload));
+        for (int index = 0; index < keys.size(); index++) {
+            RELOCATIONS.put(decision.getBatch(), keys.get(index).toByteArray(), locations.get(index));
+        }
+    }
+
+    private static void releaseOffsets(Decision decision, BlockObject object, List<Long> releasedOffsets) {
+        long[] offsets = object.computeOffsets();
+        Set<Integer> indexes = new TreeSet<>(object.entry().getReleasedIndexesList());
+        for (long offset : releasedOffsets) {
+            int index = Arrays.binarySearch(offsets, offset);
+            checkState(
+                    index >= 0 && indexes.add(index),
+                    "Object '%s' has no referenced block at offset %s",
+                    object.name(),
+                    offset);
+        }
+        byte[] key = Keys.encode(object.name());
+        if (indexes.size() < object.entry().getBlockSizesCount()) {
+            OBJECTS.put(
+                    decision.getBatch(),
+                    key,
+                    object.entry().toBuilder()
+                            .clearReleasedIndexes()
+                            .addAllReleasedIndexes(indexes)
+                            .build());
+            decision.getBatch().put(Family.REPACKS, key, new byte[0]);
+            return;
+        }
+        if (object.entry().getReleasedIndexesCount() > 0) {
+            decision.getBatch().delete(Family.REPACKS, key);
+        }
+        BlockRegistry.releaseObject(decision, object.name());
+    }
+
+    private static List<BlockObject> loadObjects(IndexView view, List<String> names) {
+        view.prefetchKeys(Family.OBJECTS, Lists.transform(names, Keys::encode));
+        return names.stream()
+                .map(name -> new BlockObject(
+                        name,
+                        requireNonNull(
+                                OBJECTS.get(view, Keys.encode(name)), () -> "Object '" + name + "' is not registered")))
+                .toList();
+    }
+
+    private static byte[] encodeKey(BlockLocation original) {
+        return encodeKey(original.getObject(), original.getOffset());
+    }
+
+    static byte[] encodeKey(String object, long offset) {
+        return Keys.append(Keys.encode(object), offset);
+    }
+}
