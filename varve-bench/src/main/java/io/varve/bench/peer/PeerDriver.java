@@ -47,6 +47,11 @@ public abstract class PeerDriver implements Driver {
 
     protected abstract CompletableFuture<Optional<ByteString>> readBlock(LoggedOperation commit);
 
+    /** Returns any figures about the driver's own overhead. */
+    protected Report describeDriver() {
+        return new Report();
+    }
+
     protected final Map<String, String> getSettings() {
         return settings;
     }
@@ -79,7 +84,7 @@ public abstract class PeerDriver implements Driver {
         }
         Report settingsReport = new Report();
         settings.forEach(settingsReport::put);
-        return new Report()
+        return describeDriver()
                 .put("violation_count", violationCount)
                 .put("sampled_block_count", sample.size())
                 .put("version", version)

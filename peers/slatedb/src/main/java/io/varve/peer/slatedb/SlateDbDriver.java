@@ -9,6 +9,7 @@ import com.sun.jna.Platform;
 import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.Worker;
 import io.varve.bench.peer.PeerDriver;
+import io.varve.bench.report.Report;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -63,6 +64,13 @@ public final class SlateDbDriver extends PeerDriver {
     @Override
     protected CompletableFuture<Optional<ByteString>> readBlock(LoggedOperation commit) {
         return database.getValue(createKey(commit));
+    }
+
+    @Override
+    protected Report describeDriver() {
+        return new Report()
+                .put("binding_delay_p50_ms", library.getDelayMillis(50))
+                .put("binding_delay_p99_ms", library.getDelayMillis(99));
     }
 
     private static ByteString createKey(LoggedOperation commit) {

@@ -19,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
 
 /** The UniFFI calling convention of SlateDB's native library: status arguments, owned buffers and polled futures. */
 final class UniffiLibrary {
@@ -44,15 +47,18 @@ final class UniffiLibrary {
     static final ResultType<RustBuffer> BUFFER = new ResultType<>("rust_buffer", RustBuffer.class);
     static final ResultType<Void> VOID = new ResultType<>("void", Void.class);
 
-    private record PendingCall<T>(ResultType<T> type, CompletableFuture<T> result) {}
+    private record PendingCall<T>(ResultType<T> type, CompletableFuture<T> result, AtomicLong delayNanos) {}
 
     private final NativeLibrary library;
+    private final Histogram delayMicros = new ConcurrentHistogram(2);
     private final Map<Long, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
     private final ExecutorService pollers = Executors.newFixedThreadPool(4);
 
     // The library holds the future's lock during the callback, so the next call must come from another thread.
-    private final Continuation continuation =
-            (future, pollResult) -> pollers.execute(() -> resumeCall(future, pollResult));
+    private final Continuation continuation = (future, pollResult) -> {
+        long callbackNanos = System.nanoTime();
+        pollers.execute(() -> resumeCall(future, pollResult, callbackNanos));
+    };
 
     UniffiLibrary(Path file) {
         library = NativeLibrary.getInstance(file.toString());
@@ -67,10 +73,15 @@ final class UniffiLibrary {
 
     <T> CompletableFuture<T> callAsync(String name, ResultType<T> type, Object... arguments) {
         long future = library.getFunction(FUNCTION_PREFIX + name).invokeLong(arguments);
-        PendingCall<T> call = new PendingCall<>(type, new CompletableFuture<>());
+        PendingCall<T> call = new PendingCall<>(type, new CompletableFuture<>(), new AtomicLong());
         pendingCalls.put(future, call);
         pollFuture(future, type);
         return call.result();
+    }
+
+    /** Returns a percentile of the total time for which a call was ready to proceed and waited for this binding. */
+    double getDelayMillis(double percentile) {
+        return delayMicros.getValueAtPercentile(percentile) / 1e3;
     }
 
     RustBuffer encodeString(String text) {
@@ -112,11 +123,15 @@ final class UniffiLibrary {
                 .invokeVoid(new Object[] {future, continuation, future});
     }
 
-    private void resumeCall(long future, byte pollResult) {
+    private void resumeCall(long future, byte pollResult, long callbackNanos) {
+        PendingCall<?> call = requireNonNull(pendingCalls.get(future));
+        long delayNanos = call.delayNanos().addAndGet(System.nanoTime() - callbackNanos);
         if (pollResult == POLL_READY) {
-            completeCall(future, requireNonNull(pendingCalls.remove(future)));
+            pendingCalls.remove(future);
+            delayMicros.recordValue(delayNanos / 1000);
+            completeCall(future, call);
         } else {
-            pollFuture(future, requireNonNull(pendingCalls.get(future)).type());
+            pollFuture(future, call.type());
         }
     }
 
