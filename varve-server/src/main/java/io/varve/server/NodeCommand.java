@@ -1,5 +1,7 @@
 package io.varve.server;
 
+import com.google.common.net.HostAndPort;
+import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
@@ -81,6 +83,19 @@ public final class NodeCommand implements Callable<Integer> {
     private Duration sweepInterval = EngineOptions.DEFAULT.sweepInterval();
 
     @Option(
+            names = "--write-policy",
+            paramLabel = "POLICY",
+            description =
+                    "HEDGED for the lowest latency, or PIPELINED or SERIAL for fewer store writes. Default: HEDGED.")
+    private WritePolicy writePolicy = EngineOptions.DEFAULT.writePolicy();
+
+    @Option(
+            names = "--inline-commit-bytes",
+            paramLabel = "BYTES",
+            description = "Larger commits upload their blocks before the log write. Default: 1048576.")
+    private int inlineCommitBytes = EngineOptions.DEFAULT.inlineCommitBytes();
+
+    @Option(
             names = "--failure-timeout",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
@@ -124,6 +139,8 @@ public final class NodeCommand implements Callable<Integer> {
                 .failureTimeout(failureTimeout)
                 .engineOptions(EngineOptions.DEFAULT
                         .withLedgerRetention(ledgerRetention)
+                        .withWritePolicy(writePolicy)
+                        .withInlineCommitBytes(inlineCommitBytes)
                         .withCheckpointInterval(checkpointInterval)
                         .withSweepInterval(sweepInterval));
         return (shardCount == null ? options : options.shardCount(shardCount)).build();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.varve.engine.store.Urgency;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
@@ -18,12 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups a leader's records into segments, pipelines their writes and reports durability in slot order (R3). */
 public final class LogWriter {
-    /** Segments start this many times per median write latency. More would cost store writes for little latency. */
-    private static final int SEGMENTS_PER_WRITE_LATENCY = 4;
-
-    private static final int TARGET_SEGMENT_BYTES = 1 << 20;
-    private static final int MAX_IN_FLIGHT_SEGMENTS = 64;
-
     /** Receives the writer's events on the shard's event loop. */
     public interface Listener {
         /** Returns the last records of the segment at {@code position}, which holds {@code blocks}. */
@@ -35,6 +30,7 @@ public final class LogWriter {
         void onWriteFailed(String reason);
     }
 
+    private final SegmentPacer pacer;
     private final ShardLog log;
     private final Environment environment;
     private final Listener listener;
@@ -42,10 +38,10 @@ public final class LogWriter {
     private PendingSegment open;
     private @Nullable Cancellable cutTimer;
     private @Nullable LeadershipLostException closeCause;
-    private long lastCutNanos;
     private long pendingBlockBytes;
 
-    public LogWriter(ShardLog log, LogPosition start, Listener listener) {
+    public LogWriter(ShardLog log, LogPosition start, WritePolicy policy, Listener listener) {
+        this.pacer = new SegmentPacer(policy, log.store().getHedgePolicy());
         this.log = log;
         this.environment = log.store().getEnvironment();
         this.listener = listener;
@@ -126,8 +122,7 @@ public final class LogWriter {
         }
         PendingSegment pending = open;
         open = new PendingSegment(pending.position.advanceBy(1));
-        lastCutNanos = environment.nanoTime();
-        pending.startNanos = lastCutNanos;
+        pending.startNanos = environment.nanoTime();
         inFlight.add(pending);
         // Composing routes a failure to encode the segment to the listener too: a gap would stall the log forever.
         CompletableFuture.completedFuture(pending)
@@ -141,7 +136,8 @@ public final class LogWriter {
 
     private CompletableFuture<Void> writeSegment(PendingSegment pending) {
         LogEntry.Segment segment = pending.toSegment(listener.finishSegment(pending.position, pending.blocks));
-        return log.writeSegment(segment, pending.blocks).thenAccept(isOwn -> {
+        Urgency urgency = pacer.recordCut(pending.records.size(), pending.getSize(), pending.startNanos);
+        return log.writeSegment(segment, pending.blocks, urgency).thenAccept(isOwn -> {
             if (isOwn) {
                 pending.confirmed = segment;
                 advanceDurablePosition();
@@ -169,14 +165,13 @@ public final class LogWriter {
     }
 
     private void scheduleCut() {
-        if (open.records.isEmpty() || inFlight.size() >= MAX_IN_FLIGHT_SEGMENTS) {
+        if (open.records.isEmpty() || !pacer.mayCut(open.getSize(), inFlight.size())) {
             return;
         }
-        if (open.blockBytes + open.recordBytes >= TARGET_SEGMENT_BYTES) {
+        if (SegmentPacer.isFull(open.getSize())) {
             cutSegment();
         } else if (cutTimer == null) {
-            long intervalNanos = log.store().getHedgePolicy().getWriteLatencyNanos() / SEGMENTS_PER_WRITE_LATENCY;
-            long delayNanos = inFlight.isEmpty() ? 0 : lastCutNanos + intervalNanos - environment.nanoTime();
+            long delayNanos = pacer.getCutDelayNanos(inFlight.size(), environment.nanoTime());
             cutTimer = log.store().getEventLoop().schedule(delayNanos, this::cutSegment);
         }
     }
@@ -195,6 +190,10 @@ public final class LogWriter {
         PendingSegment(LogPosition position) {
             this.position = position;
             this.name = ShardLayout.getSlotName(position);
+        }
+
+        long getSize() {
+            return recordBytes + blockBytes;
         }
 
         LogEntry.Segment toSegment(ByteString lastRecords) {

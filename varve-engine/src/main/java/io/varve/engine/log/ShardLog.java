@@ -80,8 +80,8 @@ public record ShardLog(StoreClient store, int shard) {
     }
 
     /** Writes a segment. The result is false if another writer has the slot. */
-    CompletableFuture<Boolean> writeSegment(LogEntry.Segment segment, List<ByteString> blocks) {
-        return writeSlot(segment.position(), ObjectType.SEGMENT, blocks, segment.records());
+    CompletableFuture<Boolean> writeSegment(LogEntry.Segment segment, List<ByteString> blocks, Urgency urgency) {
+        return writeSlot(segment.position(), ObjectType.SEGMENT, blocks, segment.records(), urgency);
     }
 
     /** Writes a seal. The result is false if another writer has the slot. */
@@ -90,7 +90,8 @@ public record ShardLog(StoreClient store, int shard) {
                 seal.position(),
                 ObjectType.SEAL,
                 List.of(),
-                seal.nextEpoch().toMessage().toByteString());
+                seal.nextEpoch().toMessage().toByteString(),
+                Urgency.CRITICAL_SPARSE);
     }
 
     Root decodeRoot(StoredObject object) {
@@ -128,9 +129,9 @@ public record ShardLog(StoreClient store, int shard) {
     }
 
     private CompletableFuture<Boolean> writeSlot(
-            LogPosition position, ObjectType type, List<ByteString> body, ByteString footer) {
+            LogPosition position, ObjectType type, List<ByteString> body, ByteString footer, Urgency urgency) {
         String key = getSlotKey(position);
-        return store.createObject(key, store.getFormat().encodeObject(key, type, body, footer), Urgency.CRITICAL)
+        return store.createObject(key, store.getFormat().encodeObject(key, type, body, footer), urgency)
                 .thenApply(Optional::isPresent);
     }
 

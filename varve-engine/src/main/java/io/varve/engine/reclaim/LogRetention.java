@@ -26,7 +26,7 @@ public final class LogRetention {
                 Keys.encode(seal.epoch().toString()),
                 SealEntry.newBuilder().setSlot(seal.slot()).build());
         // Pipelined segments and surplus seals can lie beyond the seal.
-        for (LogPosition position : List.of(seal, seal.advanceBy(ShardLayout.SLOTS_PER_DIRECTORY / 2))) {
+        for (LogPosition position : List.of(seal, seal.advanceBy(ShardLayout.SLOTS_PER_DIRECTORY))) {
             SweepSchedule.addSweep(batch, ShardLayout.getSlotDirectory(position), shardTimeMillis);
         }
     }

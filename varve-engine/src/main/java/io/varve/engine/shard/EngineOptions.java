@@ -3,6 +3,7 @@ package io.varve.engine.shard;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.index.IndexOptions;
+import io.varve.engine.log.WritePolicy;
 import java.time.Duration;
 
 /**
@@ -18,9 +19,15 @@ public record EngineOptions(
         Duration checkpointInterval,
         Duration sweepInterval,
         int inlineCommitBytes,
-        IndexOptions index) {
+        IndexOptions index,
+        WritePolicy writePolicy) {
     public static final EngineOptions DEFAULT = new EngineOptions(
-            Duration.ofDays(7), Duration.ofSeconds(5), Duration.ofSeconds(15), 1 << 20, IndexOptions.DEFAULT);
+            Duration.ofDays(7),
+            Duration.ofSeconds(5),
+            Duration.ofSeconds(15),
+            1 << 20,
+            IndexOptions.DEFAULT,
+            WritePolicy.HEDGED);
 
     public EngineOptions {
         checkArgument(ledgerRetention.toMillis() > 0, "Ledger retention %s is below 1 ms", ledgerRetention);
@@ -30,18 +37,27 @@ public record EngineOptions(
     }
 
     public EngineOptions withLedgerRetention(Duration value) {
-        return new EngineOptions(value, checkpointInterval, sweepInterval, inlineCommitBytes, index);
+        return new EngineOptions(value, checkpointInterval, sweepInterval, inlineCommitBytes, index, writePolicy);
     }
 
     public EngineOptions withCheckpointInterval(Duration value) {
-        return new EngineOptions(ledgerRetention, value, sweepInterval, inlineCommitBytes, index);
+        return new EngineOptions(ledgerRetention, value, sweepInterval, inlineCommitBytes, index, writePolicy);
     }
 
     public EngineOptions withSweepInterval(Duration value) {
-        return new EngineOptions(ledgerRetention, checkpointInterval, value, inlineCommitBytes, index);
+        return new EngineOptions(ledgerRetention, checkpointInterval, value, inlineCommitBytes, index, writePolicy);
     }
 
     public EngineOptions withInlineCommitBytes(int value) {
-        return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, value, index);
+        return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, value, index, writePolicy);
+    }
+
+    public EngineOptions withIndex(IndexOptions value) {
+        return new EngineOptions(
+                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, value, writePolicy);
+    }
+
+    public EngineOptions withWritePolicy(WritePolicy value) {
+        return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, index, value);
     }
 }

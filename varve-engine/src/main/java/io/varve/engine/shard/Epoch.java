@@ -14,6 +14,7 @@ import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.SharedBarrier;
+import io.varve.engine.log.WritePolicy;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.ShardCounter;
@@ -57,14 +58,19 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     private @Nullable LeadershipLostException endCause;
 
-    Epoch(ShardLog log, LogPosition start, Index index, long startTimeMillis, Listener listener) {
+    Epoch(
+            ShardLog log,
+            LogPosition start,
+            Index index,
+            long startTimeMillis,
+            WritePolicy writePolicy,
+            Listener listener) {
         this.id = start.epoch();
         this.log = log;
         this.index = index;
-
         this.listener = listener;
         this.progress = new Progress(start.sequence(), OptionalLong.empty());
-        this.writer = new LogWriter(log, start, this);
+        this.writer = new LogWriter(log, start, writePolicy, this);
         this.clock = new ShardClock(log.store().getEnvironment(), startTimeMillis, writer::getOldestWriteNanos);
         this.leadershipBarrier = SharedBarrier.newPipelinedBarrier(log.store(), this::checkRootEpoch);
     }

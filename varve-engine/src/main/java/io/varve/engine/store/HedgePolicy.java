@@ -19,13 +19,32 @@ public final class HedgePolicy {
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final double MAX_CREDIT = 500;
+    private static final double MAX_CREDIT = 1000;
+    private static final int CONFLICT_SAMPLE_COUNT = 32;
+
+    /** While the store refuses overlapping writes, one hedge in this many is still sent, to notice a change. */
+    private static final int CONFLICT_PROBE_INTERVAL = 64;
+
+    /** The bandwidth that a node may spend on simultaneous copies: about 1 Gbit/s. */
+    private static final long COPY_BYTES_PER_SECOND = 128 << 20;
+
+    private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final List<LatencyWindow> readLatencies = newWindows();
     private final List<LatencyWindow> writeLatencies = newWindows();
 
     /** The number of hedges that may start. Only completed operations add to it, so an outage stops hedging. */
     private double credit = MAX_CREDIT;
+
+    private volatile double conflictRate;
+    private long futileHedgeCount;
+    private long windowStartNanos;
+    private long windowBytes;
+    private double segmentBytesPerSecond;
+
+    HedgePolicy(long nowNanos) {
+        windowStartNanos = nowNanos;
+    }
 
     /** Returns the median latency of a small write. */
     public long getWriteLatencyNanos() {
@@ -37,30 +56,51 @@ public final class HedgePolicy {
         return readLatencies.get(0).getQuantileNanos(0.5);
     }
 
+    /** Returns whether the store runs overlapping writes to one key, without which a hedge cannot win. */
+    public boolean acceptsOverlappingWrites() {
+        return conflictRate < 0.5;
+    }
+
+    /** Counts a segment, and returns {@code urgency} or a lower one whose copies fit the node's bandwidth budget. */
+    public synchronized Urgency limitUrgency(Urgency urgency, long segmentBytes, long nowNanos) {
+        windowBytes += segmentBytes;
+        long elapsedNanos = nowNanos - windowStartNanos;
+        if (elapsedNanos >= RATE_WINDOW_NANOS) {
+            segmentBytesPerSecond = 1e9 * windowBytes / elapsedNanos;
+            windowStartNanos = nowNanos;
+            windowBytes = 0;
+        }
+        if (segmentBytesPerSecond * (urgency.copyCount - 1) <= COPY_BYTES_PER_SECOND) {
+            return urgency;
+        }
+        return segmentBytesPerSecond <= COPY_BYTES_PER_SECOND ? Urgency.CRITICAL_SPARSE : Urgency.CRITICAL_BULK;
+    }
+
     /** Returns the delay between attempt number {@code attemptCount}, counted from 1, and its hedge. */
     long getHedgeDelayNanos(RequestClass request, int attemptCount) {
-        if (request.urgency() == Urgency.BACKGROUND || attemptCount > 2) {
+        Urgency urgency = request.urgency();
+        if (urgency.hedgeShare == 0 || attemptCount > Math.max(2, urgency.copyCount)) {
             return getStallTimeoutNanos(request, attemptCount);
         }
         LatencyWindow latencies = getWindow(request);
-        if (request.urgency() == Urgency.FOREGROUND || attemptCount > 1) {
-            return Math.max(MIN_HEDGE_DELAY_NANOS, latencies.getQuantileNanos(0.95));
-        }
-        if (request.byteCount() < SMALL_REQUEST_BYTES && latencies.getQuantileNanos(0.5) > MIN_HEDGE_DELAY_NANOS) {
+        if (attemptCount < urgency.copyCount && latencies.getQuantileNanos(0.5) > MIN_HEDGE_DELAY_NANOS) {
             return 0;
         }
-        return Math.max(MIN_HEDGE_DELAY_NANOS, latencies.getQuantileNanos(0.8));
+        return Math.max(
+                MIN_HEDGE_DELAY_NANOS,
+                latencies.getQuantileNanos(attemptCount > urgency.copyCount ? 0.5 : urgency.hedgeQuantile));
     }
 
     /** Returns how long an attempt may stay unanswered before it is repeated even without credit. */
     long getStallTimeoutNanos(RequestClass request, int attemptCount) {
         long timeoutNanos =
                 Math.max(MIN_STALL_TIMEOUT_NANOS, 4 * getWindow(request).getQuantileNanos(0.95));
-        return timeoutNanos << Math.min(Math.max(0, attemptCount - 2), 3);
+        return timeoutNanos << Math.min(Math.max(0, attemptCount - request.urgency().copyCount - 1), 3);
     }
 
-    synchronized boolean tryAcquireHedge() {
-        if (credit < 1) {
+    synchronized boolean tryAcquireHedge(RequestClass request) {
+        boolean isFutile = request.isWrite() && !acceptsOverlappingWrites();
+        if (credit < 1 || (isFutile && ++futileHedgeCount % CONFLICT_PROBE_INTERVAL != 0)) {
             return false;
         }
         credit--;
@@ -68,11 +108,16 @@ public final class HedgePolicy {
     }
 
     synchronized void recordCompletion(RequestClass request) {
-        credit = Math.min(MAX_CREDIT, credit + (request.urgency() == Urgency.CRITICAL ? 1.1 : 0.1));
+        credit = Math.min(MAX_CREDIT, credit + request.urgency().copyCount - 1 + request.urgency().hedgeShare);
     }
 
     synchronized void recordThrottling() {
         credit = -MAX_CREDIT;
+    }
+
+    /** Records whether a write that overlapped another one to its key was refused for that reason. */
+    synchronized void recordOverlap(boolean isConflict) {
+        conflictRate += ((isConflict ? 1 : 0) - conflictRate) / CONFLICT_SAMPLE_COUNT;
     }
 
     void recordLatency(RequestClass request, long latencyNanos) {

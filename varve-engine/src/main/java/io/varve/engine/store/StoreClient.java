@@ -33,7 +33,7 @@ public final class StoreClient implements AutoCloseable {
     private volatile boolean isClosed;
 
     public StoreClient(ObjectStore store, ObjectFormat format, Environment environment) {
-        this(store, format, environment, environment.newEventLoop(), new HedgePolicy(), null);
+        this(store, format, environment, environment.newEventLoop(), new HedgePolicy(environment.nanoTime()), null);
     }
 
     private StoreClient(

@@ -49,6 +49,10 @@ abstract class StoreOperation<T> {
                 .recordLatency(requestClass, client.getEnvironment().nanoTime() - startNanos);
     }
 
+    final boolean hasOverlappingAttempts() {
+        return attemptCount - failureCount > 1;
+    }
+
     final boolean isDone() {
         return result.isDone();
     }
@@ -85,11 +89,16 @@ abstract class StoreOperation<T> {
             attemptCount++;
             sendAttempt();
         }
-        setTimer(client.getHedgePolicy().getHedgeDelayNanos(requestClass, attemptCount), this::startHedge);
+        long delayNanos = client.getHedgePolicy().getHedgeDelayNanos(requestClass, attemptCount);
+        if (delayNanos == 0) {
+            startHedge();
+        } else {
+            setTimer(delayNanos, this::startHedge);
+        }
     }
 
     private void startHedge() {
-        if (client.getHedgePolicy().tryAcquireHedge()) {
+        if (client.getHedgePolicy().tryAcquireHedge(requestClass)) {
             startAttempt();
         } else {
             setTimer(client.getHedgePolicy().getStallTimeoutNanos(requestClass, attemptCount), this::startAttempt);

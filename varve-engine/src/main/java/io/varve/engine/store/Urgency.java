@@ -1,11 +1,30 @@
 package io.varve.engine.store;
 
-/** Who waits for a store operation, which decides how much its latency is worth. */
+/** Who waits for a store operation, which decides how much its latency is worth. See journal/write-policy.md. */
 public enum Urgency {
-    /** Every later commit of the shard waits: log writes and the steps of a takeover. */
-    CRITICAL,
+    /** Many commits wait: a busy shard's segments and the root swap of a takeover. */
+    CRITICAL(3, 0.95, 0.1),
+    /** A few commits wait, so each bears more of the cost of a copy. */
+    CRITICAL_SPARSE(2, 0.7, 0.3),
+    /** Commits wait, but there are too many bytes to send twice as a rule. */
+    CRITICAL_BULK(1, 0.78, 0.28),
     /** One request waits. */
-    FOREGROUND,
-    /** No request waits. */
-    BACKGROUND
+    FOREGROUND(1, 0.95, 0.1),
+    /** No request waits, so only a stalled attempt is repeated. */
+    BACKGROUND(1, 1, 0);
+
+    /** The most attempts that start together. */
+    final int copyCount;
+
+    /** The quantile of observed latency after which one more attempt starts. */
+    final double hedgeQuantile;
+
+    /** The budget for such delayed attempts, as a share of operations. */
+    final double hedgeShare;
+
+    Urgency(int copyCount, double hedgeQuantile, double hedgeShare) {
+        this.copyCount = copyCount;
+        this.hedgeQuantile = hedgeQuantile;
+        this.hedgeShare = hedgeShare;
+    }
 }

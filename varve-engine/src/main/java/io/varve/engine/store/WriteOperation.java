@@ -33,12 +33,18 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     void sendAttempt() {
         long startNanos = client.getEnvironment().nanoTime();
         ObjectStore store = client.getStore();
+        boolean isHedge = hasOverlappingAttempts();
         awaitReply(
                 expectedToken == null ? store.putIfAbsent(key, bytes) : store.compareAndSwap(key, expectedToken, bytes),
-                reply -> handleReply(reply, startNanos));
+                reply -> handleReply(reply, startNanos, isHedge));
     }
 
-    private void handleReply(WriteResult reply, long startNanos) {
+    private void handleReply(WriteResult reply, long startNanos, boolean isHedge) {
+        if (isHedge) {
+            client.getHedgePolicy()
+                    .recordOverlap(reply instanceof WriteResult.Unknown unknown
+                            && unknown.reason() == WriteResult.Reason.CONFLICT);
+        }
         if (reply instanceof WriteResult.Unknown unknown) {
             if (unknown.reason() == WriteResult.Reason.THROTTLED) {
                 client.getHedgePolicy().recordThrottling();

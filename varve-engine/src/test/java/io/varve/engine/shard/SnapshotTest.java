@@ -31,7 +31,11 @@ class SnapshotTest {
     private static final Duration SHORT_INTERVAL = Duration.ofMillis(20);
 
     private final ShardFixture fixture = new ShardFixture(
-            3, new EngineOptions(Duration.ofDays(1), SHORT_INTERVAL, SHORT_INTERVAL, 1 << 20, IndexOptions.TINY));
+            3,
+            EngineOptions.DEFAULT
+                    .withCheckpointInterval(SHORT_INTERVAL)
+                    .withSweepInterval(SHORT_INTERVAL)
+                    .withIndex(IndexOptions.TINY));
     private final ShardFixture.TestNode leader = fixture.startLeaderWithDatabase();
 
     @Test

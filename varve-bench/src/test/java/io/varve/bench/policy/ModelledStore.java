@@ -1,0 +1,115 @@
+package io.varve.bench.policy;
+
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.simulator.LatencyModel;
+import io.varve.simulator.Operation;
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A store in virtual time that only delays and counts conditional writes. */
+final class ModelledStore implements ObjectStore {
+    private static final long SLOW_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long SLOW_CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(4200);
+    private static final int SLOW_MULTIPLIER = 3;
+
+    enum Condition {
+        INDEPENDENT,
+        SLOW_PERIODS,
+        OVERLAP_CONFLICTS
+    }
+
+    private final VirtualEnvironment environment;
+    private final LatencyModel latency;
+    private final Condition condition;
+    private final Map<String, KeyState> keys = new HashMap<>();
+    long writeCount;
+    long byteCount;
+
+    ModelledStore(VirtualEnvironment environment, LatencyModel latency, Condition condition) {
+        this.environment = environment;
+        this.latency = latency;
+        this.condition = condition;
+    }
+
+    long sampleNanos(Operation operation, long size) {
+        boolean isSlow =
+                condition == Condition.SLOW_PERIODS && environment.nanoTime() % SLOW_CYCLE_NANOS < SLOW_PERIOD_NANOS;
+        return latency.sampleNanos(operation, size, 0, environment.getRandom()) * (isSlow ? SLOW_MULTIPLIER : 1);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        writeCount++;
+        byteCount += bytes.remaining();
+        KeyState state = keys.computeIfAbsent(key, ignored -> new KeyState());
+        boolean isConflict = state.attemptCount++ > 0 && condition == Condition.OVERLAP_CONFLICTS;
+        long latencyNanos = sampleNanos(Operation.PUT, bytes.remaining());
+        long effectNanos = environment.getRandom().nextLong(latencyNanos + 1);
+        CompletableFuture<WriteResult> reply = new CompletableFuture<>();
+        environment.schedule(effectNanos, () -> {
+            WriteResult result =
+                    isConflict ? new WriteResult.Unknown(WriteResult.Reason.CONFLICT, key) : state.applyWrite(bytes);
+            environment.schedule(latencyNanos - effectNanos, () -> {
+                state.attemptCount--;
+                reply.complete(result);
+            });
+        });
+        environment.schedule(latencyNanos + TimeUnit.SECONDS.toNanos(1), () -> keys.remove(key));
+        return reply;
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        Optional<StoredObject> object = Optional.ofNullable(keys.get(key))
+                .map(state -> state.bytes)
+                .map(bytes -> {
+                    int start = (int) range.getStart(bytes.remaining());
+                    return new StoredObject(bytes.slice(start, bytes.remaining() - start), key, bytes.remaining());
+                });
+        CompletableFuture<Optional<StoredObject>> reply = new CompletableFuture<>();
+        environment.schedule(sampleNanos(Operation.GET, 0), () -> reply.complete(object));
+        return reply;
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        throw new UnsupportedOperationException("A log writer does not swap");
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, String continuation) {
+        throw new UnsupportedOperationException("A log writer does not list");
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> deletedKeys) {
+        throw new UnsupportedOperationException("A log writer does not delete");
+    }
+
+    @Override
+    public void close() {}
+
+    private static final class KeyState {
+        int attemptCount;
+        ByteBuffer bytes;
+
+        WriteResult applyWrite(ByteBuffer written) {
+            if (bytes != null) {
+                return new WriteResult.ConditionFailed();
+            }
+            bytes = written;
+            return new WriteResult.Applied("token");
+        }
+    }
+}

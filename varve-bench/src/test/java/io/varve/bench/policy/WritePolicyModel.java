@@ -1,0 +1,120 @@
+package io.varve.bench.policy;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.log.EpochId;
+import io.varve.engine.log.LogEntry;
+import io.varve.engine.log.LogPosition;
+import io.varve.engine.log.LogWriter;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.log.WritePolicy;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.simulator.LatencyModel;
+import io.varve.simulator.LatencyProfile;
+import io.varve.simulator.Operation;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Runs the real log writer and hedge policy in virtual time, which isolates the policy from CPU time and noise.
+ *
+ * <p>Arguments: POLICY PROFILE MULTIPLIER CONDITION RATE DATABASES LOGS BLOCK_BYTES [SECONDS]
+ */
+public final class WritePolicyModel implements LogWriter.Listener {
+    private static final ByteString RECORDS = ByteString.copyFrom(new byte[450]);
+    private static final double ZIPF_EXPONENT = 0.86;
+    private static final int NODE_COUNT = 3;
+
+    private final VirtualEnvironment environment = new VirtualEnvironment(1);
+    private final Histogram commitNanos = new Histogram(3);
+    private final Histogram referenceNanos = new Histogram(3);
+    private final ModelledStore store;
+    private final ByteString block;
+
+    private WritePolicyModel(LatencyModel latency, ModelledStore.Condition condition, int blockBytes) {
+        store = new ModelledStore(environment, latency, condition);
+        block = ByteString.copyFrom(new byte[blockBytes]);
+    }
+
+    public static void main(String[] arguments) {
+        WritePolicyModel model = new WritePolicyModel(
+                new LatencyModel(LatencyProfile.parseName(arguments[1]), Double.parseDouble(arguments[2])),
+                ModelledStore.Condition.valueOf(arguments[3]),
+                Integer.parseInt(arguments[7]));
+        model.startLogs(
+                WritePolicy.valueOf(arguments[0]),
+                Double.parseDouble(arguments[4]),
+                Integer.parseInt(arguments[5]),
+                Integer.parseInt(arguments[6]));
+        model.printFigures(Duration.ofSeconds(arguments.length > 8 ? Long.parseLong(arguments[8]) : 21));
+    }
+
+    private void startLogs(WritePolicy policy, double rate, int databaseCount, int logCount) {
+        double[] weights = new double[logCount];
+        for (int rank = 0; rank < databaseCount; rank++) {
+            weights[logCount >= databaseCount ? rank : Requests.getShard("tenant-" + rank, logCount)] +=
+                    Math.pow(rank + 1, -ZIPF_EXPONENT);
+        }
+        double totalWeight = Arrays.stream(weights).sum();
+        List<StoreClient> nodes = Stream.generate(() -> new StoreClient(store, new ObjectFormat(1), environment))
+                .limit(NODE_COUNT)
+                .toList();
+        for (int index = 0; index < logCount; index++) {
+            LogWriter writer = new LogWriter(
+                    new ShardLog(nodes.get(index % NODE_COUNT), index),
+                    new LogPosition(new EpochId(1, 1), 0, 0),
+                    policy,
+                    this);
+            if (weights[index] > 0) {
+                scheduleCommit(writer, 1e9 * totalWeight / (rate * weights[index]));
+            }
+        }
+    }
+
+    private void scheduleCommit(LogWriter writer, double meanGapNanos) {
+        environment.schedule((long) (meanGapNanos * environment.getRandom().nextExponential()), () -> {
+            long startNanos = environment.nanoTime();
+            referenceNanos.recordValue(store.sampleNanos(Operation.PUT, 4096));
+            writer.append(RECORDS, List.of(block));
+            writer.awaitDurable(writer.getAppendedSequence())
+                    .thenRun(() -> commitNanos.recordValue(environment.nanoTime() - startNanos));
+            scheduleCommit(writer, meanGapNanos);
+        });
+    }
+
+    private void printFigures(Duration duration) {
+        environment.runFor(Duration.ofSeconds(5));
+        commitNanos.reset();
+        referenceNanos.reset();
+        store.writeCount = 0;
+        store.byteCount = 0;
+        environment.runFor(duration);
+        double commitCount = (double) commitNanos.getTotalCount();
+        System.out.printf(
+                "p50 %.1f  p99 %.1f  p99.9 %.1f  put_p99 %.1f  writes/commit %.3f  bytes/payload %.2f%n",
+                commitNanos.getValueAtPercentile(50) / 1e6,
+                commitNanos.getValueAtPercentile(99) / 1e6,
+                commitNanos.getValueAtPercentile(99.9) / 1e6,
+                referenceNanos.getValueAtPercentile(99) / 1e6,
+                store.writeCount / commitCount,
+                store.byteCount / commitCount / block.size());
+    }
+
+    @Override
+    public ByteString finishSegment(LogPosition position, List<ByteString> blocks) {
+        return ByteString.EMPTY;
+    }
+
+    @Override
+    public void onDurable(LogEntry.Segment segment) {}
+
+    @Override
+    public void onWriteFailed(String reason) {
+        throw new IllegalStateException(reason);
+    }
+}

@@ -1,0 +1,77 @@
+package io.varve.engine.log;
+
+import io.varve.engine.store.HedgePolicy;
+import io.varve.engine.store.Urgency;
+import java.util.concurrent.TimeUnit;
+
+/** Decides when a leader cuts a segment and how urgent its write is, from the observed load and store latency. */
+final class SegmentPacer {
+    /** More segments would cost store writes for little latency, because each commit waits for all earlier ones. */
+    private static final double SEGMENTS_PER_WRITE_LATENCY = 3.3;
+
+    /** Without hedges, every segment in flight is another chance to wait for a slow write. */
+    private static final double UNHEDGED_SEGMENTS_PER_WRITE_LATENCY = 1;
+
+    /** Bounds the bill for pipelining on a fast store: 80 segments a second cost 32 shards at most 7,680 writes. */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 80;
+
+    /** Write latency grows with size, so a full segment is cut at once and written in parallel with the next. */
+    private static final int FULL_SEGMENT_BYTES = 512 << 10;
+
+    private static final int MAX_IN_FLIGHT_SEGMENTS = 64;
+
+    /** Keeps the slots beyond a seal within the next directory, where the successor sweeps them. */
+    private static final int MAX_IN_FLIGHT_FULL_SEGMENTS = ShardLayout.SLOTS_PER_DIRECTORY / 2;
+
+    private static final int BULK_BYTES_PER_DECISION = 16 << 10;
+    private static final int SPARSE_DECISIONS_PER_SEGMENT = 5;
+    private static final int MEAN_SEGMENT_COUNT = 16;
+
+    private final WritePolicy policy;
+    private final HedgePolicy hedgePolicy;
+    private long lastCutNanos;
+    private double meanDecisionCount;
+    private double meanSegmentBytes;
+
+    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy) {
+        this.policy = policy;
+        this.hedgePolicy = hedgePolicy;
+    }
+
+    static boolean isFull(long segmentBytes) {
+        return segmentBytes >= FULL_SEGMENT_BYTES;
+    }
+
+    boolean mayCut(long segmentBytes, int inFlightCount) {
+        if (isFull(segmentBytes)) {
+            return inFlightCount < MAX_IN_FLIGHT_FULL_SEGMENTS;
+        }
+        return inFlightCount < (policy == WritePolicy.SERIAL ? 1 : MAX_IN_FLIGHT_SEGMENTS);
+    }
+
+    /** Returns the time until the open segment is cut. A commit on an idle shard does not wait. */
+    long getCutDelayNanos(int inFlightCount, long nowNanos) {
+        if (inFlightCount == 0) {
+            return 0;
+        }
+        double segmentCount = hedgePolicy.acceptsOverlappingWrites()
+                ? SEGMENTS_PER_WRITE_LATENCY
+                : UNHEDGED_SEGMENTS_PER_WRITE_LATENCY;
+        return lastCutNanos
+                + Math.max(MIN_INTERVAL_NANOS, (long) (hedgePolicy.getWriteLatencyNanos() / segmentCount))
+                - nowNanos;
+    }
+
+    /** Records a cut and returns the urgency of the segment's write. */
+    Urgency recordCut(int decisionCount, long segmentBytes, long nowNanos) {
+        lastCutNanos = nowNanos;
+        meanDecisionCount += (decisionCount - meanDecisionCount) / MEAN_SEGMENT_COUNT;
+        meanSegmentBytes += (segmentBytes - meanSegmentBytes) / MEAN_SEGMENT_COUNT;
+        if (policy != WritePolicy.HEDGED) {
+            return Urgency.BACKGROUND;
+        }
+        Urgency urgency = meanDecisionCount < SPARSE_DECISIONS_PER_SEGMENT ? Urgency.CRITICAL_SPARSE : Urgency.CRITICAL;
+        boolean isBulk = meanSegmentBytes > BULK_BYTES_PER_DECISION * meanDecisionCount;
+        return hedgePolicy.limitUrgency(isBulk ? Urgency.CRITICAL_BULK : urgency, segmentBytes, nowNanos);
+    }
+}
