@@ -1,6 +1,5 @@
 package io.varve.server;
 
-import com.google.common.net.HostAndPort;
 import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.storage.ObjectStore;

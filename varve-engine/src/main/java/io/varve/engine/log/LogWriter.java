@@ -161,7 +161,11 @@ public final class LogWriter {
             listener.onDurable(requireNonNull(pending.confirmed));
             pending.durable.complete(null);
         }
-        scheduleCut();
+        if (inFlight.isEmpty()) {
+            cutSegment();
+        } else {
+            scheduleCut();
+        }
     }
 
     private void scheduleCut() {
