@@ -103,6 +103,8 @@ public final class WorkerGroup implements AutoCloseable {
                 "-Xms" + heapMib + "m",
                 "-Xmx" + heapMib + "m",
                 "-XX:+AlwaysPreTouch",
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + processorCount);
     }
 }
