@@ -23,7 +23,11 @@ public final class Worker {
     // Jackson also writes the records' derived getters, which the constructors do not take.
     static final ObjectMapper JSON = new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-    private static final int SENDER_THREAD_COUNT = 4;
+    private static final int MAX_SENDER_COUNT = 4;
+    /** About half of what one thread can compress, in stored bytes. */
+    private static final double SENDER_BYTES_PER_SECOND = 24e6;
+    /** Compressing a block of this stored size delays the next request by about a millisecond. */
+    private static final int LARGE_BLOCK_BYTES = 32 << 10;
 
     /** A busier worker wakes once a millisecond, because a wakeup for each request would take cores from the nodes. */
     private static final int MAX_WAKEUPS_PER_SECOND = 20_000;
@@ -53,12 +57,23 @@ public final class Worker {
 
         int tickMicros =
                 spec.traffic().getOperationsPerSecond() / spec.workerCount() > MAX_WAKEUPS_PER_SECOND ? 1000 : 1;
-        generator.runSchedule(new RunClock(Instant.parse(input.readLine())), SENDER_THREAD_COUNT, tickMicros);
+        generator.runSchedule(new RunClock(Instant.parse(input.readLine())), computeSenderCount(spec), tickMicros);
         Report report = driver.finishRun(log);
         log.writeFile(Path.of(assignment.logFile()));
         System.out.println(report.toJson());
         // The parent may not have read this process's CPU time yet.
         input.readLine();
         System.exit(0);
+    }
+
+    /** Uses as few threads as keep the schedule, because each sleep and wake-up costs as much as a request. */
+    private static int computeSenderCount(LoadSpec spec) {
+        double blockBytes = spec.traffic().blockSizes().getMeanBytes();
+        double bytesPerSecond = Math.max(blockBytes, LoadGenerator.REQUEST_OVERHEAD_BYTES)
+                * spec.traffic().commitsPerSecond()
+                / spec.workerCount();
+        return blockBytes >= LARGE_BLOCK_BYTES
+                ? MAX_SENDER_COUNT
+                : (int) Math.min(MAX_SENDER_COUNT, Math.ceil(bytesPerSecond / SENDER_BYTES_PER_SECOND));
     }
 }

@@ -23,7 +23,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,10 @@ final class Connection {
     private final Consumer<Connection> idleListener;
     private final Queue<PendingCall> unsentCalls = new ConcurrentLinkedQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
-    private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+    private final FlushScheduler flushScheduler;
+    /** No pending call expires before this time, so most sweeps visit no call. */
+    private final AtomicLong earliestDeadlineNanos = new AtomicLong(System.nanoTime());
+
     private volatile boolean isClosed;
 
     private final Map<Long, PendingCall> sentCalls = new LinkedHashMap<>();
@@ -69,6 +71,7 @@ final class Connection {
         this.method = method;
         this.eventLoop = eventLoop;
         this.idleListener = idleListener;
+        flushScheduler = new FlushScheduler(eventLoop, this::flushCalls, sentCalls::size);
         eventLoop.execute(this::closeIfIdle);
     }
 
@@ -86,10 +89,11 @@ final class Connection {
         }
         unsentBytes.addAndGet(getQueuedSize(call));
         unsentCalls.add(call);
+        recordDeadline(call);
         if (isClosed) {
             failUnsentCalls("the connection is closed");
-        } else if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
-            runOnEventLoop(this::flushCalls);
+        } else if (!flushScheduler.requestFlush()) {
+            failUnsentCalls("the transport is closed");
         }
         return true;
     }
@@ -101,7 +105,7 @@ final class Connection {
     }
 
     private void flushCalls() {
-        isFlushScheduled.set(false);
+
         if (isClosed || unsentCalls.isEmpty()) {
             return;
         }
@@ -192,14 +196,9 @@ final class Connection {
     private void sweepCalls() {
         isSweepScheduled = false;
         isReconnectDelayed = false;
-        for (PendingCall call : removeExpiredCalls(unsentCalls)) {
-            unsentBytes.addAndGet(-getQueuedSize(call));
-            call.fail(
-                    FailureCode.UNREACHABLE,
-                    "Cannot reach " + address + ": the connection was not ready before the timeout");
-        }
-        for (PendingCall call : removeExpiredCalls(sentCalls.values())) {
-            call.fail(FailureCode.TIMEOUT, "No response from " + address + " before the timeout");
+        long nowNanos = System.nanoTime();
+        if (nowNanos - earliestDeadlineNanos.get() >= 0) {
+            expireCalls(nowNanos);
         }
         if (stream != null && !stream.wasReady && ++stream.connectSweepCount > MAX_CONNECT_SWEEPS) {
             closeStream("the handshake timed out");
@@ -210,11 +209,33 @@ final class Connection {
         }
     }
 
-    private static List<PendingCall> removeExpiredCalls(Collection<PendingCall> calls) {
-        long nowNanos = System.nanoTime();
+    private void expireCalls(long nowNanos) {
+        earliestDeadlineNanos.set(nowNanos + TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_SECONDS));
+        for (PendingCall call : removeExpiredCalls(unsentCalls, nowNanos)) {
+            unsentBytes.addAndGet(-getQueuedSize(call));
+            call.fail(
+                    FailureCode.UNREACHABLE,
+                    "Cannot reach " + address + ": the connection was not ready before the timeout");
+        }
+        for (PendingCall call : removeExpiredCalls(sentCalls.values(), nowNanos)) {
+            call.fail(FailureCode.TIMEOUT, "No response from " + address + " before the timeout");
+        }
+    }
+
+    private List<PendingCall> removeExpiredCalls(Collection<PendingCall> calls, long nowNanos) {
         List<PendingCall> expiredCalls = new ArrayList<>();
         calls.removeIf(call -> call.isExpired(nowNanos) && expiredCalls.add(call));
+        calls.forEach(this::recordDeadline);
         return expiredCalls;
+    }
+
+    /** Thread-safe. */
+    private void recordDeadline(PendingCall call) {
+        long earliestNanos = earliestDeadlineNanos.get();
+        while (call.deadlineNanos - earliestNanos < 0
+                && !earliestDeadlineNanos.compareAndSet(earliestNanos, call.deadlineNanos)) {
+            earliestNanos = earliestDeadlineNanos.get();
+        }
     }
 
     private void closeIfIdle() {

@@ -26,7 +26,7 @@ import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,7 +141,7 @@ public final class RpcServer implements AutoCloseable {
     }
 
     /** With a direct executor, gRPC starts a call and delivers its events on the connection's event loop. */
-    private Executor findCurrentEventLoop() {
+    private ScheduledExecutorService findCurrentEventLoop() {
         for (var eventLoop : eventLoops) {
             if (eventLoop.inEventLoop()) {
                 return eventLoop;

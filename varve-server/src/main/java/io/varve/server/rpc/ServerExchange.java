@@ -7,6 +7,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
+import io.varve.protocol.grpc.FlushScheduler;
 import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -16,9 +17,7 @@ import io.varve.protocol.v1.ResponseBatch;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +41,17 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
 
     private final ServerCall<RequestBatch, ResponseBatch> call;
     private final RequestHandler handler;
-    private final Executor eventLoop;
+
     private final Consumer<ServerExchange> closeListener;
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+    private final FlushScheduler flushScheduler;
     private volatile boolean isDraining;
 
     /** The batch whose requests are not all dispatched. gRPC delivers no other until this is null. */
     private @Nullable RequestBatch currentBatch;
 
     private int nextRequestIndex;
+    private int pendingCallCount;
     private long reservedBytes;
     private boolean isHalfClosed;
     private boolean isClosed;
@@ -59,11 +59,11 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     ServerExchange(
             ServerCall<RequestBatch, ResponseBatch> call,
             RequestHandler handler,
-            Executor eventLoop,
+            ScheduledExecutorService eventLoop,
             Consumer<ServerExchange> closeListener) {
         this.call = call;
         this.handler = handler;
-        this.eventLoop = eventLoop;
+        this.flushScheduler = new FlushScheduler(eventLoop, this::flushReplies, () -> pendingCallCount);
         this.closeListener = closeListener;
     }
 
@@ -130,6 +130,7 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private void dispatchRequest(long callId, Request request) {
         int byteCount = request.getSerializedSize() + estimateResponseSize(request);
         reservedBytes += byteCount;
+        pendingCallCount++;
         int maxBlockSize = getMaxBlockSize(request);
         CompletableFuture<Response> future =
                 isDraining ? CompletableFuture.completedFuture(DRAINING) : handler.handle(request);
@@ -165,18 +166,13 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     }
 
     private void scheduleFlush() {
-        if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
-            try {
-                eventLoop.execute(this::flushReplies);
-            } catch (RejectedExecutionException e) {
-                // The server has closed, and the connection with it.
-                replies.clear();
-            }
+        if (!flushScheduler.requestFlush()) {
+            // The server has closed, and the connection with it.
+            replies.clear();
         }
     }
 
     private void flushReplies() {
-        isFlushScheduled.set(false);
         while (!isClosed && !replies.isEmpty() && call.isReady()) {
             call.sendMessage(takeBatch());
         }
@@ -194,6 +190,7 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
             batch.addCallIds(reply.callId()).addResponses(reply.response());
             batchBytes += reply.response().getSerializedSize();
             reservedBytes -= reply.reservedBytes();
+            pendingCallCount--;
         }
         return batch.build();
     }
