@@ -7,8 +7,10 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.IncompleteCommitException;
 import io.varve.engine.state.Query;
+import io.varve.engine.store.MissingObjectException;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetLogPosition;
@@ -66,7 +68,11 @@ final class Leader {
         } else {
             epoch.readState(view -> evaluateRequest(view, request, isMutation)).whenComplete((response, error) -> {
                 admission.release(request);
-                reply.complete(error == null ? response : Operations.describeError(error));
+                if (error == null) {
+                    reply.complete(response);
+                } else {
+                    reportError(error, reply);
+                }
             });
         }
     }
@@ -78,6 +84,17 @@ final class Leader {
     void close() {
         maintenance.close();
         watchers.close();
+    }
+
+    private void reportError(Throwable error, CompletableFuture<Response> reply) {
+        if (Futures.unwrapCause(error) instanceof MissingObjectException) {
+            // A successor deletes the index files that it has replaced, so only the current leader can report a loss.
+            epoch.confirmLeadership()
+                    .whenComplete((ignored, checkError) ->
+                            reply.complete(Operations.describeError(checkError == null ? error : checkError)));
+        } else {
+            reply.complete(Operations.describeError(error));
+        }
     }
 
     private CompletableFuture<Response> evaluateRequest(IndexView view, Request request, boolean isMutation) {
