@@ -48,6 +48,11 @@ final class CompositeOperation implements Call.Operation {
                 dispatcher.startReadOperation(request.setDatabase(database).build()));
     }
 
+    /** Makes the call throw {@code exception} in place of the one for its last mutation. */
+    void setException(VarveException exception) {
+        exceptionFactory = failure -> exception;
+    }
+
     @Override
     public CompletableFuture<Response> getResponse() {
         return response;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.varve.protocol.Failures;
+import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages any amount of data in bounded memory, and commits it as one version. Readers see none of it before that. The
@@ -52,6 +54,7 @@ public final class Transaction implements AutoCloseable {
     private StagingPipeline pipeline;
     private TransactionHandle handle;
     private Phase phase = Phase.OPEN;
+    private @Nullable VarveException uncertainCommit;
 
     Transaction(Database database, TransactionOptions options, Job job, TransactionDescriptor descriptor) {
         this.database = database;
@@ -289,19 +292,30 @@ public final class Transaction implements AutoCloseable {
                     }
                     return operation.sendMutation(request);
                 })
-                .thenApply(response -> finishCommit(response, current.getStatus()));
+                .thenApply(response -> finishCommit(operation, response, current.getStatus()));
     }
 
-    private Response finishCommit(Response response, Response stagingStatus) {
+    private Response finishCommit(CompositeOperation operation, Response response, Response stagingStatus) {
         if (!response.hasFailure()) {
             renewer.stop();
             leavePhase(response.getReplayed() ? Phase.REPLAYED : Phase.CLOSED);
             return response;
         }
+        trackUncertainty(operation, response.getFailure());
         leavePhase(Phase.OPEN);
         return Failures.hasCode(response, FailureCode.JOURNAL_MISMATCH) && stagingStatus.hasFailure()
                 ? Failures.newResponse(stagingStatus.getFailure().toBuilder().setOutcomeClass(OutcomeClass.REFUSED))
                 : response;
+    }
+
+    /** Only a refusal fences earlier commits, so any other plain error would hide that one may have succeeded (R11). */
+    private synchronized void trackUncertainty(CompositeOperation operation, Failure failure) {
+        switch (failure.getOutcomeClass()) {
+            case UNCERTAIN, UNRECOGNIZED -> uncertainCommit = operation.toException(failure);
+            case REFUSED -> uncertainCommit = null;
+            case NOT_ADMITTED, INVALID -> Optional.ofNullable(uncertainCommit).ifPresent(operation::setException);
+            case IDENTITY_REUSED -> {}
+        }
     }
 
     private Call<TransactionInfo> startAbort() {
