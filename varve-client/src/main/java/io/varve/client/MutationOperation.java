@@ -54,6 +54,11 @@ final class MutationOperation implements Call.Operation, Poller.Task {
     private void handleDiscovery(Response status) {
         if (dispatcher.hasConnected()) {
             runStep(request, this::handleResponse);
+        } else if (RetryPolicy.isTransient(status.getFailure().getCode())
+                && !response.isDone()
+                && !dispatcher.isConnectTimeoutExceeded(deadlineNanos)) {
+            // The shared request had the deadline of an earlier call.
+            dispatcher.discoverCluster().thenAccept(this::handleDiscovery);
         } else {
             failBeforeSend(FailureCode.UNREACHABLE, status.getFailure().getMessage());
         }
