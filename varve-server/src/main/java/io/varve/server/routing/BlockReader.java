@@ -1,6 +1,6 @@
 package io.varve.server.routing;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
@@ -21,7 +21,10 @@ public final class BlockReader {
     private record CacheKey(int shard, BlockLocation location) {}
 
     private final BlockStore blockStore;
-    private final AsyncCache<CacheKey, ByteString> cache;
+
+    /** Not an AsyncCache, which prints a stack trace for every failed read. */
+    private final Cache<CacheKey, CompletableFuture<ByteString>> cache;
+
     private final ByteBudget budget;
 
     public BlockReader(BlockStore blockStore, long cacheBytes, long maxPendingBytes) {
@@ -30,8 +33,9 @@ public final class BlockReader {
         cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(cacheBytes)
-                .weigher((CacheKey key, ByteString data) -> data.size() + ENTRY_OVERHEAD_BYTES)
-                .buildAsync();
+                .weigher((CacheKey key, CompletableFuture<ByteString> data) ->
+                        key.location().getSize() + ENTRY_OVERHEAD_BYTES)
+                .build();
     }
 
     /** If {@code read} answers with a location, returns that block. If the object is gone, {@code storeRead} locates the block again: a deposed leader would repeat the outdated location. */
@@ -59,9 +63,13 @@ public final class BlockReader {
     }
 
     private CompletableFuture<Response> readBlock(int shard, LocatedBlock block) {
-        return cache.get(
-                        new CacheKey(shard, block.getLocation()),
-                        (key, executor) -> blockStore.readBlock(key.shard(), key.location()))
+        CacheKey key = new CacheKey(shard, block.getLocation());
+        CompletableFuture<ByteString> read = cache.get(key, ignored -> blockStore.readBlock(shard, key.location()));
+        return read.whenComplete((data, error) -> {
+                    if (error != null) {
+                        cache.asMap().remove(key, read);
+                    }
+                })
                 .thenApply(data -> Response.newBuilder()
                         .setBlockContent(BlockContent.newBuilder()
                                 .setBlock(block.getBlock())
