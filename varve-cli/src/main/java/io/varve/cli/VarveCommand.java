@@ -59,6 +59,7 @@ import picocli.CommandLine.Model.OptionSpec;
             FaultTestCommand.class,
             RecordHistoryCommand.class,
             CheckHistoryCommand.class,
+            SimulateCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class VarveCommand {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,6 @@ public final class MemoryObjectStore implements ObjectStore {
     private static final int PAGE_SIZE = 1000;
 
     private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
-    private long writeCount;
 
     @Override
     public synchronized CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
@@ -53,7 +53,8 @@ public final class MemoryObjectStore implements ObjectStore {
         }
         ByteBuffer copy =
                 ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
-        String token = Long.toString(++writeCount);
+        // Like an S3 ETag, the token is an MD5 hash of the content, so repeating a body revives an old token (R2).
+        String token = UUID.nameUUIDFromBytes(copy.array()).toString();
         objects.put(key, new StoredObject(copy, token, copy.remaining()));
         return CompletableFuture.completedFuture(new WriteResult.Applied(token));
     }

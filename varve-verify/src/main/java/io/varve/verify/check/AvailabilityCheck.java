@@ -5,6 +5,7 @@ import static io.varve.verify.check.Violation.Kind.UNAVAILABLE_READ;
 import static io.varve.verify.check.Violation.Kind.UNEXPECTED_ERROR;
 import static io.varve.verify.check.Violation.Kind.UNJUSTIFIED_UNCERTAIN;
 
+import io.varve.protocol.v1.FailureCode;
 import io.varve.verify.history.CallResult;
 import io.varve.verify.history.CallResult.ErrorClass;
 import io.varve.verify.history.ClientCall;
@@ -55,8 +56,10 @@ final class AvailabilityCheck {
         long durationMillis = TimeUnit.NANOSECONDS.toMillis(call.completeNanos() - call.invokeNanos());
         if (context.isAfterHealing(call)) {
             context.reportViolation(NO_PROGRESS, "A call that began after the faults ended got no answer", call);
-        } else if (isUncertain && durationMillis < context.options.clientTimeoutMillis() * 0.9) {
-            // The factor allows for a client whose clock runs fast.
+        } else if (isUncertain
+                && !call.hasError(FailureCode.CORRUPT_DATA)
+                && durationMillis < context.options.clientTimeoutMillis() * 0.9) {
+            // Corruption ends a call at once. The factor allows for a client whose clock runs fast.
             context.reportViolation(UNJUSTIFIED_UNCERTAIN, "The client stopped re-sending before its timeout", call);
         } else if (!isUncertain && context.options.ordinaryFailover()) {
             context.reportViolation(

@@ -1,0 +1,271 @@
+package io.varve.verify.simulation;
+
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.ProcessEnvironment;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.KeyClass;
+import io.varve.simulator.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Starts random faults until it heals the cluster. A run enables only a random subset of the fault types (swarm
+ * testing), because some types mask others: a node that keeps crashing never wakes from a long pause.
+ */
+final class FaultScheduler {
+    /** After this time without new faults, all delayed requests have arrived, and the cluster must have recovered. */
+    static final int RECOVERY_SECONDS = 20;
+
+    private static final int MAX_FAULT_MILLIS = 6000;
+    private static final int MAX_DELAY_MILLIS = 15_000;
+
+    /** A fault of one process. */
+    private enum ProcessFault {
+        KILL,
+        TERMINATE,
+        PAUSE,
+        /** Single threads stall, so that the threads of the process interleave in unusual orders. */
+        THREAD_STALLS,
+        CLOCK_JUMP,
+        ISOLATION,
+        /** Nodes cannot reach the process but workers can, so a deposed leader keeps receiving requests. */
+        PARTITION_FROM_NODES,
+        ONE_WAY_PARTITION,
+        /** The process pauses, and the store request that it is sending takes effect only much later. */
+        PAUSE_WITH_LATE_REQUEST
+    }
+
+    private final SimulatedCluster cluster;
+    private final VirtualEnvironment environment;
+    private final Sampler sampler;
+    private final FaultRules<StoreRequest, FaultKind> storeFaults;
+    private final FaultRules<Message, MessageFault> messageFaults;
+    private final long maxSkewMillis;
+    private final Consumer<String> listener;
+    private final List<Runnable> enabledFaults = new ArrayList<>();
+    private final long meanGapNanos;
+    private boolean isHealed;
+
+    /** Creates a scheduler that passes the description of each fault to {@code listener}. */
+    FaultScheduler(SimulatedCluster cluster, Duration maxClockSkew, Consumer<String> listener) {
+        this.cluster = cluster;
+        this.listener = listener;
+        environment = cluster.getEnvironment();
+        sampler = new Sampler(environment.getRandom());
+        storeFaults = cluster.getStore().getFaults();
+        messageFaults = cluster.getNetwork().getFaults();
+        maxSkewMillis = maxClockSkew.toMillis();
+        meanGapNanos = sampler.drawDuration(150, 1200).toNanos();
+        enableFaults(FaultKind.values(), this::startStoreFault);
+        enableFaults(MessageFault.values(), this::startMessageFault);
+        enableFaults(ProcessFault.values(), kind -> startProcessFault(kind, sampler.chooseItem(cluster.getNodes())));
+        enableFaults(
+                ProcessFault.values(), kind -> startProcessFault(kind, sampler.chooseItem(cluster.getProcesses())));
+        enableFaults(ProcessFault.values(), this::startFaultOnMessage);
+        enableFaults(ProcessFault.values(), this::startFaultOnStoreRequest);
+        enableFaults(ProcessFault.values(), this::startFaultOnTakeover);
+    }
+
+    void start() {
+        cluster.getProcesses().forEach(this::skewClock);
+        scheduleNextFault();
+    }
+
+    /** Ends all faults. Messages and store requests that were delayed still arrive. */
+    void heal() {
+        isHealed = true;
+        storeFaults.clear();
+        messageFaults.clear();
+        for (SimulatedProcess process : cluster.getProcesses()) {
+            process.getEnvironment().setStallNanos(() -> 0);
+            process.getEnvironment().resume();
+            // With the greatest skew on all clocks, no new request id is below a ledger horizon (R8).
+            process.getEnvironment().setWallOffsetMillis(maxSkewMillis);
+        }
+    }
+
+    private <K> void enableFaults(K[] kinds, Consumer<K> starter) {
+        double probability = sampler.chooseValue(0.0, 0.2, 0.5, 1.0);
+        List<K> enabledKinds = Arrays.stream(kinds)
+                .filter(kind -> sampler.drawBoolean(probability))
+                .toList();
+        if (!enabledKinds.isEmpty()) {
+            enabledFaults.add(() -> starter.accept(sampler.chooseItem(enabledKinds)));
+        }
+    }
+
+    private void scheduleNextFault() {
+        environment.schedule(sampler.random().nextLong(2 * meanGapNanos), () -> {
+            if (!isHealed && !enabledFaults.isEmpty()) {
+                sampler.chooseItem(enabledFaults).run();
+                scheduleNextFault();
+            }
+        });
+    }
+
+    private void startStoreFault(FaultKind kind) {
+        SimulatedProcess sender = sampler.drawBoolean(0.5) ? sampler.chooseItem(cluster.getNodes()) : null;
+        KeyClass keyClass = kind != FaultKind.OUTAGE && sampler.drawBoolean(0.5) ? chooseKeyClass() : null;
+        double probability = kind == FaultKind.OUTAGE ? 1 : sampler.chooseValue(0.05, 0.3, 0.7, 1.0);
+        Predicate<StoreRequest> isApplicable = newStoreFilter(kind);
+        Supplier<Duration> delay = switch (kind) {
+            case HANG -> () -> sampler.drawDuration(5000, MAX_DELAY_MILLIS);
+            case APPLIED_LATE -> () -> sampler.drawDuration(20, MAX_DELAY_MILLIS);
+            case SLOW -> () -> sampler.drawDuration(50, 1000);
+            case REQUEST_LOST, REPLY_LOST, OUTAGE -> () -> sampler.drawDuration(1, 3000);
+            default -> () -> Duration.ZERO;
+        };
+        Cancellable rule = storeFaults.addRule(
+                kind,
+                delay,
+                request -> (sender == null || request.sender() == sender)
+                        && (keyClass == null || request.keyClass() == keyClass)
+                        && isApplicable.test(request)
+                        && sampler.drawBoolean(probability));
+        scheduleEnd("store " + kind + " sender=" + sender + " keys=" + keyClass + " probability=" + probability, rule);
+    }
+
+    private Predicate<StoreRequest> newStoreFilter(FaultKind kind) {
+        return switch (kind) {
+            case APPLIED_THEN_412, CONFLICT -> request -> request.operation() == Operation.PUT;
+            case OVERLAP_CONFLICT -> StoreRequest::isOverlapping;
+            case APPLIED_LATE ->
+                request -> request.operation() == Operation.PUT || request.operation() == Operation.DELETE;
+            case PARTIAL_DELETE -> request -> request.operation() == Operation.DELETE;
+            case SHORT_LIST, SHUFFLED_LIST -> request -> request.operation() == Operation.LIST;
+            case CORRUPT_READ, TRUNCATED_READ -> request -> request.operation() == Operation.GET;
+            case KEY_RATE_LIMIT -> newRateLimit(Duration.ofSeconds(1), key -> key);
+            case PREFIX_RATE_LIMIT -> newRateLimit(Duration.ofMillis(50), StoreInvariants::getShardPrefix);
+            default -> request -> true;
+        };
+    }
+
+    /** Returns a filter for the requests that exceed one in each {@code interval}, by operation and partition. */
+    private Predicate<StoreRequest> newRateLimit(Duration interval, UnaryOperator<String> partitioner) {
+        Set<String> usedIntervals = new HashSet<>();
+        return request -> !usedIntervals.add(environment.nanoTime() / interval.toNanos() + " " + request.operation()
+                + partitioner.apply(request.key()));
+    }
+
+    private void startMessageFault(MessageFault kind) {
+        double probability = sampler.chooseValue(0.02, 0.2, 0.6);
+        boolean includesPeers = sampler.drawBoolean(0.5);
+        Cancellable rule = messageFaults.addRule(
+                kind,
+                () -> sampler.drawDuration(1, kind == MessageFault.RESET ? 200 : MAX_DELAY_MILLIS),
+                message -> (includesPeers || !message.request().hasPeer()) && sampler.drawBoolean(probability));
+        scheduleEnd("message " + kind + " probability=" + probability, rule);
+    }
+
+    /** Affects the sender of a mutation or of its response, while that message is in flight. */
+    private void startFaultOnMessage(ProcessFault kind) {
+        messageFaults.addTrigger(
+                message -> Requests.getKind(message.request()) == Requests.Kind.MUTATION,
+                message -> environment.execute(() -> cluster.getProcesses().stream()
+                        .filter(process -> process.getAddress().equals(message.source()))
+                        .forEach(process -> startProcessFault(kind, process))));
+    }
+
+    /** Affects a node in the middle of a commit, an upload, a checkpoint, a walk of the log or a sweep. */
+    private void startFaultOnStoreRequest(ProcessFault kind) {
+        Operation operation =
+                sampler.chooseValue(Operation.PUT, Operation.PUT, Operation.GET, Operation.LIST, Operation.DELETE);
+        KeyClass keyClass = chooseKeyClass();
+        storeFaults.addTrigger(
+                request -> request.operation() == operation && request.keyClass() == keyClass,
+                request -> startProcessFault(kind, request.sender()));
+    }
+
+    /** Causes a takeover from a leader that keeps running, and affects the candidate at one of its steps. */
+    private void startFaultOnTakeover(ProcessFault kind) {
+        storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.LOG), segment -> {
+            startProcessFault(ProcessFault.PARTITION_FROM_NODES, segment.sender());
+            String shardPrefix = StoreInvariants.getShardPrefix(segment.key());
+            storeFaults.addTrigger(
+                    request -> request.sender() != segment.sender()
+                            && request.key().startsWith(shardPrefix)
+                            && sampler.drawBoolean(request.operation() == Operation.PUT ? 0.3 : 0.02),
+                    request -> startProcessFault(kind, request.sender()));
+        });
+    }
+
+    private void startProcessFault(ProcessFault kind, SimulatedProcess process) {
+        if (isHealed) {
+            return;
+        }
+        cluster.getTrace().countEvent("process_fault", kind);
+        ProcessEnvironment processEnvironment = process.getEnvironment();
+        String description = kind + " " + process;
+        String address = process.getAddress();
+        switch (kind) {
+            case KILL -> applyFault(description, process::kill);
+            case TERMINATE -> applyFault(description, process::terminate);
+            case CLOCK_JUMP -> applyFault(description, () -> skewClock(process));
+            case PAUSE, PAUSE_WITH_LATE_REQUEST -> {
+                if (kind == ProcessFault.PAUSE_WITH_LATE_REQUEST) {
+                    storeFaults.injectOnce(
+                            FaultKind.SLOW,
+                            sampler.drawDuration(1000, MAX_DELAY_MILLIS),
+                            request -> request.sender() == process);
+                }
+                processEnvironment.pause();
+                scheduleEnd(description, processEnvironment::resume);
+            }
+            case THREAD_STALLS -> {
+                double probability = sampler.chooseValue(0.003, 0.03);
+                processEnvironment.setStallNanos(() -> sampler.drawBoolean(probability)
+                        ? sampler.drawDuration(1, 2000).toNanos()
+                        : 0);
+                scheduleEnd(description, () -> processEnvironment.setStallNanos(() -> 0));
+            }
+            case ISOLATION -> dropMessages(description, message -> message.involves(address));
+            case PARTITION_FROM_NODES ->
+                dropMessages(description, message -> message.involves(address) && message.isBetweenNodes());
+            case ONE_WAY_PARTITION -> {
+                // Either connections cannot be opened in one direction, or packets are lost in one direction.
+                boolean includesResponses = sampler.drawBoolean(0.5);
+                Function<Message, String> endpoint = sampler.drawBoolean(0.5) ? Message::source : Message::destination;
+                dropMessages(
+                        description,
+                        message -> endpoint.apply(message).equals(address)
+                                && (includesResponses || !message.isResponse()));
+            }
+        }
+    }
+
+    private void dropMessages(String description, Predicate<Message> filter) {
+        scheduleEnd(description, messageFaults.addRule(MessageFault.DROP, () -> Duration.ZERO, filter));
+    }
+
+    private void skewClock(SimulatedProcess process) {
+        process.getEnvironment().setWallOffsetMillis(sampler.random().nextLong(-maxSkewMillis, maxSkewMillis + 1));
+    }
+
+    private KeyClass chooseKeyClass() {
+        return sampler.chooseValue(KeyClass.LOG, KeyClass.ROOT, KeyClass.INDEX, KeyClass.DATA);
+    }
+
+    private void scheduleEnd(String description, Cancellable fault) {
+        Duration duration = sampler.drawDuration(100, MAX_FAULT_MILLIS);
+        applyFault(
+                description + " for " + duration.toMillis() + " ms",
+                () -> environment.schedule(duration.toNanos(), fault::cancel));
+    }
+
+    private void applyFault(String description, Runnable action) {
+        cluster.getTrace().recordEvent(description.hashCode(), () -> "fault " + description);
+        listener.accept(description);
+        action.run();
+    }
+}

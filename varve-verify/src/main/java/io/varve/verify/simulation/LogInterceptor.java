@@ -1,0 +1,56 @@
+package io.varve.verify.simulation;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.turbo.TurboFilter;
+import ch.qos.logback.core.spi.FilterReply;
+import com.google.common.base.Throwables;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+import org.slf4j.helpers.MessageFormatter;
+
+/**
+ * Diverts the log messages of simulated processes to their trace. A future captures an exception before it can escape
+ * its task, so a log message is often the only evidence of a defect.
+ */
+final class LogInterceptor extends TurboFilter {
+    private static final ThreadLocal<@Nullable Trace> TRACE = new ThreadLocal<>();
+
+    /** Injected faults cause only Varve's own exception types. */
+    private static final Pattern JDK_EXCEPTION = Pattern.compile("\\bjava\\.[\\w.]+(Exception|Error)");
+
+    static {
+        ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new LogInterceptor());
+    }
+
+    static void setTrace(@Nullable Trace trace) {
+        TRACE.set(trace);
+    }
+
+    @Override
+    public FilterReply decide(
+            @Nullable Marker marker,
+            Logger logger,
+            Level level,
+            @Nullable String format,
+            Object @Nullable [] arguments,
+            @Nullable Throwable error) {
+        Trace trace = TRACE.get();
+        if (trace == null || format == null || !logger.getName().startsWith("io.varve.")) {
+            return FilterReply.NEUTRAL;
+        }
+        String message = trace.getCurrentProcess() + " " + level + " "
+                + MessageFormatter.basicArrayFormat(format, arguments)
+                + (error == null ? "" : ": " + Throwables.getStackTraceAsString(error));
+        if (level.isGreaterOrEqual(Level.ERROR)
+                || JDK_EXCEPTION.matcher(message).find()) {
+            trace.addViolation("UNEXPECTED_EXCEPTION", message);
+        } else {
+            trace.recordEvent(format.hashCode(), () -> message);
+        }
+        return FilterReply.DENY;
+    }
+}

@@ -1,0 +1,13 @@
+package io.varve.verify.simulation;
+
+/** What the network does to a message. */
+enum MessageFault {
+    /** The message is lost, and the call times out. */
+    DROP,
+    /** The message is lost, and the caller sees its connection close after the delay. */
+    RESET,
+    /** The message arrives after the delay, even if its sender has died. */
+    DELAY,
+    /** A copy of a request arrives after the delay, as from a proxy that retries. */
+    DUPLICATE
+}

@@ -1,0 +1,196 @@
+package io.varve.verify.simulation;
+
+import io.varve.client.VarveClient;
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.verify.check.CheckReport;
+import io.varve.verify.check.Checker;
+import io.varve.verify.history.FinalRead;
+import io.varve.verify.history.History;
+import io.varve.verify.history.Marker;
+import io.varve.verify.history.Recorder;
+import io.varve.verify.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a workload under random faults, a healed phase that must make progress, and the checks of both. */
+public final class Simulation {
+    private static final Duration START_DURATION = Duration.ofMillis(1200);
+    private static final Duration HEALED_DURATION = Duration.ofSeconds(1);
+    private static final Duration FIRST_AUDIT_DELAY = Duration.ofSeconds(10);
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
+
+    /** Sweeps write log records themselves, so even an idle shard has a few segments and index files to delete. */
+    private static final int MAX_GARBAGE_COUNT = 10;
+
+    private final VirtualEnvironment environment;
+    private final Sampler sampler;
+    private final SimulationSettings settings;
+    private final SimulatedCluster cluster;
+    private final Trace trace;
+    private final History history = new History();
+    private final Recorder recorder;
+    private final List<Worker> workers = new ArrayList<>();
+    private int workloadCount;
+
+    private record Worker(SimulatedProcess process, VarveClient client, String recorderName, Workload workload) {}
+
+    private Simulation(long seed, @Nullable Consumer<String> tracePrinter) {
+        environment = new VirtualEnvironment(seed);
+        sampler = new Sampler(environment.getRandom());
+        settings = SimulationSettings.drawSettings(sampler);
+        cluster = new SimulatedCluster(environment, settings.nodeOptions(), settings.storeLatency(), tracePrinter);
+        trace = cluster.getTrace();
+        recorder = new Recorder("harness", environment::nanoTime, history);
+    }
+
+    /** Runs {@code seed} on the calling thread, and passes a line for each event to {@code tracePrinter}. */
+    public static SimulationResult runSeed(long seed, @Nullable Consumer<String> tracePrinter) {
+        Simulation simulation = new Simulation(seed, tracePrinter);
+        Trace trace = simulation.trace;
+        trace.runTask("harness", simulation::runPhases);
+        return new SimulationResult(seed, trace.getViolations(), trace.getDigest(), trace.getCounters());
+    }
+
+    private void runPhases() {
+        trace.recordEvent(0, settings::toString);
+        List<Runnable> phases =
+                List.of(this::runFaultPhase, this::runHealedPhase, this::checkHistory, this::auditStore);
+        for (Runnable phase : phases) {
+            if (trace.getViolations().isEmpty()) {
+                phase.run();
+            }
+        }
+        trace.addCount("run.virtual_seconds", TimeUnit.NANOSECONDS.toSeconds(environment.nanoTime()));
+    }
+
+    private void runFaultPhase() {
+        IntStream.range(0, settings.nodeCount()).forEach(index -> cluster.addNode());
+        // Some runs have faults during the initialization of the store.
+        environment.runFor(sampler.drawBoolean(0.1) ? Duration.ZERO : START_DURATION);
+        IntStream.range(0, settings.workerCount()).forEach(index -> workers.add(startWorker(index)));
+        FaultScheduler faults = new FaultScheduler(
+                cluster, settings.maxClockSkew(), fault -> recorder.recordMarker(Marker.Kind.FAULT, fault));
+        faults.start();
+        long endNanos = environment.nanoTime() + settings.faultDuration().toNanos();
+        while (environment.nanoTime() < endNanos) {
+            environment.runFor(sampler.drawDuration(200, 3000));
+            restartProcesses();
+        }
+        faults.heal();
+        CompletableFuture<?> stopped = stopWorkloads();
+        for (int second = 0; second < FaultScheduler.RECOVERY_SECONDS; second++) {
+            environment.runFor(Duration.ofSeconds(1));
+            cluster.restartNodes();
+            faults.heal();
+        }
+        awaitStep("The calls of the fault phase", stopped);
+    }
+
+    /** Reuses the clients of the fault phase, whose state must have recovered too. */
+    private void runHealedPhase() {
+        recorder.recordMarker(Marker.Kind.HEALED, "");
+        trace.recordEvent(0, () -> "healed");
+        workers.replaceAll(worker -> startWorkload(worker.process(), worker.client()));
+        environment.runFor(HEALED_DURATION);
+        awaitStep("The calls of the healed phase", stopWorkloads());
+        workers.forEach(
+                worker -> awaitStep("The last commits", worker.workload().commitToEachDatabase()));
+    }
+
+    private void checkHistory() {
+        if (sampler.drawBoolean(0.5)) {
+            // The final read then sees only what the store holds.
+            cluster.getNodes().forEach(SimulatedProcess::kill);
+            cluster.restartNodes();
+            environment.runFor(START_DURATION);
+        }
+        VarveClient client =
+                cluster.newClient(cluster.startProcess("reader"), 0).build();
+        awaitStep(
+                "The final read",
+                FinalRead.readDatabases(client, settings.workload().getDatabaseNames(), recorder));
+        CheckReport report = Checker.checkHistory(history, settings.toCheckOptions());
+        report.violations()
+                .forEach(violation -> trace.addViolation(violation.kind().name(), violation.message()));
+        trace.addCount("calls.total", report.callCount());
+        trace.addCount("calls.acknowledged", report.acknowledgedCount());
+        trace.addCount("calls.replayed", report.replayedCount());
+        trace.addCount("calls.rejected", report.rejectedCount());
+        trace.addCount("calls.uncertain", report.uncertainCount());
+    }
+
+    /** Checks at doubling intervals, because that is how sweeps find the objects that landed late. */
+    private void auditStore() {
+        for (Duration delay = FIRST_AUDIT_DELAY; ; delay = delay.multipliedBy(2)) {
+            environment.runFor(delay);
+            FsckReport report =
+                    environment.await(Fsck.checkStore(cluster.getStore().getObjects(), environment));
+            if (report.isDamaged()) {
+                trace.addViolation("DAMAGED_STORE", report.toString());
+            } else if (report.orphanObjectCount() + report.pendingUploadCount() == 0
+                    && report.garbageObjectCount() <= MAX_GARBAGE_COUNT) {
+                trace.addCount("run.verified_blocks", report.blockCount());
+            } else if (delay.compareTo(STEP_TIMEOUT) > 0) {
+                trace.addViolation("LEAKED_OBJECT", report.toString());
+            } else {
+                continue;
+            }
+            return;
+        }
+    }
+
+    private void restartProcesses() {
+        cluster.restartNodes();
+        for (int index = 0; index < workers.size(); index++) {
+            if (!workers.get(index).process().isAlive()) {
+                recorder.recordMarker(
+                        Marker.Kind.PROCESS_KILLED, workers.get(index).recorderName());
+                workers.set(index, startWorker(index));
+            }
+        }
+    }
+
+    private Worker startWorker(int index) {
+        SimulatedProcess process = cluster.startProcess("worker" + index);
+        return startWorkload(
+                process,
+                cluster.newClient(process, index)
+                        .timeout(settings.clientTimeout())
+                        .connectTimeout(settings.clientTimeout())
+                        .build());
+    }
+
+    private Worker startWorkload(SimulatedProcess process, VarveClient client) {
+        Recorder workerRecorder = new Recorder(process + "-" + workloadCount++, environment::nanoTime, history);
+        Workload workload = new Workload(
+                settings.workload(),
+                client,
+                process.getEnvironment(),
+                workerRecorder,
+                sampler.random().nextLong());
+        workload.start();
+        return new Worker(process, client, workerRecorder.getProcess(), workload);
+    }
+
+    private CompletableFuture<?> stopWorkloads() {
+        return Futures.collectResults(
+                workers.stream().map(worker -> worker.workload().stop()).toList());
+    }
+
+    private void awaitStep(String description, CompletableFuture<?> step) {
+        if (environment.runUntil(step::isDone, STEP_TIMEOUT)) {
+            step.join();
+        } else {
+            trace.addViolation("NO_PROGRESS", description + " did not end in " + STEP_TIMEOUT.toSeconds() + " s");
+        }
+    }
+}

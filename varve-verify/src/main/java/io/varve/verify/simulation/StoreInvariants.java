@@ -1,0 +1,107 @@
+package io.varve.verify.simulation;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.IndexManifest;
+import io.varve.engine.format.RootFooter;
+import io.varve.engine.index.IndexWriter;
+import io.varve.engine.store.Footer;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.simulator.KeyClass;
+import io.varve.storage.ByteRange;
+import io.varve.storage.StoredObject;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Checks each write and deletion when it takes effect. A broken rule shows here in far more runs than in the history,
+ * where a second fault must expose it first.
+ */
+final class StoreInvariants {
+    private final MemoryObjectStore objects;
+    private final Trace trace;
+    private final Set<String> rootTokens = new HashSet<>();
+    private final Map<String, PublishedRoot> rootsByShardPrefix = new HashMap<>();
+
+    private record PublishedRoot(RootFooter footer, int runCount, Set<String> files) {}
+
+    StoreInvariants(MemoryObjectStore objects, Trace trace) {
+        this.objects = objects;
+        this.trace = trace;
+    }
+
+    void checkWrite(String key, StoredObject object) {
+        KeyClass keyClass = KeyClass.classifyKey(key);
+        trace.countEvent("written", keyClass);
+        if (keyClass != KeyClass.ROOT) {
+            return;
+        }
+        if (!rootTokens.add(object.token())) {
+            trace.addViolation("REPEATED_ROOT", "'" + key + "' has the body of an earlier revision (R2)");
+        }
+        checkRoot(key, decodeRoot(key, object));
+    }
+
+    void checkDeletion(String key) {
+        if (!exists(key)) {
+            return;
+        }
+        trace.countEvent("deleted", KeyClass.classifyKey(key));
+        trace.recordEvent(key.hashCode(), () -> "store: deleted " + key);
+        String prefix = getShardPrefix(key);
+        PublishedRoot root = rootsByShardPrefix.get(prefix);
+        if (root != null && root.files().contains(key.substring(prefix.length()))) {
+            trace.addViolation("MISSING_INDEX_FILE", "'" + key + "' was deleted while the root names it (R14)");
+        }
+    }
+
+    private void checkRoot(String key, PublishedRoot root) {
+        String prefix = getShardPrefix(key);
+        for (String file : root.files()) {
+            if (!exists(prefix + file)) {
+                trace.addViolation("MISSING_INDEX_FILE", "'" + key + "' names the absent file '" + file + "' (R14)");
+            }
+        }
+        RootFooter footer = root.footer();
+        trace.recordEvent(0, () -> "store: " + key + " is " + Message.formatProto(footer));
+        PublishedRoot previous = rootsByShardPrefix.put(prefix, root);
+        if (previous == null) {
+            return;
+        }
+        long epochIncrease =
+                footer.getEpoch().getNumber() - previous.footer().getEpoch().getNumber();
+        if (epochIncrease < 0
+                || (epochIncrease == 0
+                        && !footer.getEpoch().equals(previous.footer().getEpoch()))
+                || footer.getCheckpoint().getSequence()
+                        < previous.footer().getCheckpoint().getSequence()) {
+            trace.addViolation(
+                    "ROOT_REGRESSION",
+                    "'%s' changed from %s to %s (R7)"
+                            .formatted(key, Message.formatProto(previous.footer()), Message.formatProto(footer)));
+        }
+        trace.addCount(epochIncrease > 0 ? "engine.takeovers" : "engine.checkpoints", 1);
+        trace.addCount("engine.runs_merged_or_trimmed", Math.max(0, previous.runCount() - root.runCount()));
+    }
+
+    private static PublishedRoot decodeRoot(String key, StoredObject object) {
+        Footer footer = ObjectFormat.detectFormat(key, object).decodeFooter(key, object);
+        ByteString body = ByteString.copyFrom(object.bytes().duplicate(), (int) footer.bodySize());
+        IndexManifest manifest = ObjectFormat.parseMessage(key, body, IndexManifest.parser());
+        return new PublishedRoot(
+                footer.parse(ObjectType.ROOT, RootFooter.parser()),
+                manifest.getRunsCount(),
+                IndexWriter.getFiles(manifest));
+    }
+
+    private boolean exists(String key) {
+        return objects.get(key, ByteRange.all()).join().isPresent();
+    }
+
+    static String getShardPrefix(String key) {
+        return key.substring(0, key.indexOf('/', key.indexOf('/') + 1) + 1);
+    }
+}

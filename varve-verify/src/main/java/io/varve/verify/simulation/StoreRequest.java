@@ -1,0 +1,28 @@
+package io.varve.verify.simulation;
+
+import io.varve.simulator.KeyClass;
+import io.varve.simulator.Operation;
+import java.nio.ByteBuffer;
+
+/**
+ * One call of the storage adapter.
+ *
+ * @param key the key, the prefix of a listing or the first key of a deletion
+ * @param isOverlapping whether this is a write, and another write of the key is unanswered
+ */
+record StoreRequest(
+        SimulatedProcess sender,
+        Operation operation,
+        String key,
+        KeyClass keyClass,
+        ByteBuffer body,
+        boolean isOverlapping) {
+    boolean isWriteOf(KeyClass expectedClass) {
+        return operation == Operation.PUT && keyClass == expectedClass;
+    }
+
+    @Override
+    public String toString() {
+        return sender + " " + operation + " " + key;
+    }
+}

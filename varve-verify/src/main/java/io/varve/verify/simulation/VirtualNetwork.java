@@ -1,0 +1,155 @@
+package io.varve.verify.simulation;
+
+import com.google.common.base.Throwables;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Transport;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Carries requests and responses between simulated processes. Messages can overtake each other. */
+final class VirtualNetwork {
+    private static final long MIN_LATENCY_NANOS = 100_000;
+    private static final long MAX_LATENCY_NANOS = 600_000;
+
+    private final VirtualEnvironment environment;
+    private final Trace trace;
+    private final FaultRules<Message, MessageFault> faults;
+    private final Map<String, Listener> listenersByAddress = new HashMap<>();
+
+    private record Listener(SimulatedProcess process, RequestHandler handler, Set<Consumer<Response>> openCalls) {}
+
+    VirtualNetwork(VirtualEnvironment environment, Trace trace) {
+        this.environment = environment;
+        this.trace = trace;
+        faults = new FaultRules<>(trace, "message_fault");
+    }
+
+    FaultRules<Message, MessageFault> getFaults() {
+        return faults;
+    }
+
+    void addListener(SimulatedProcess process, RequestHandler handler) {
+        listenersByAddress.put(process.getAddress(), new Listener(process, handler, new LinkedHashSet<>()));
+    }
+
+    /** Resets the connections to {@code address}, and refuses new ones. */
+    void removeListener(String address) {
+        Listener listener = listenersByAddress.remove(address);
+        if (listener != null) {
+            List.copyOf(listener.openCalls()).forEach(responder -> responder.accept(newResetResponse()));
+            listener.openCalls().clear();
+        }
+    }
+
+    Transport connect(SimulatedProcess sender) {
+        return new Transport() {
+            @Override
+            public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
+                return new Call(sender, address, request).start(timeoutNanos);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    private static Response newResetResponse() {
+        return Failures.newResponse(FailureCode.CONNECTION_LOST, "Connection reset");
+    }
+
+    private final class Call {
+        private final SimulatedProcess sender;
+        private final String address;
+        private final Request request;
+        private final CompletableFuture<Response> result = new CompletableFuture<>();
+        private boolean isDuplicated;
+
+        Call(SimulatedProcess sender, String address, Request request) {
+            this.sender = sender;
+            this.address = address;
+            this.request = request;
+        }
+
+        CompletableFuture<Response> start(long timeoutNanos) {
+            Cancellable timer = sender.schedule(
+                    timeoutNanos, () -> result.complete(Failures.newResponse(FailureCode.TIMEOUT, "Timeout")));
+            transmitMessage(
+                    new Message(sender.getAddress(), address, request, null), () -> deliverRequest(this::sendResponse));
+            return result.whenComplete((response, error) -> timer.cancel());
+        }
+
+        private void transmitMessage(Message message, Runnable delivery) {
+            FaultRules.Injection<MessageFault> fault = faults.selectFault(message);
+            MessageFault kind = fault.kind();
+            trace.recordEvent(request.getRequestId().hashCode(), () -> message + (kind == null ? "" : " " + fault));
+            long latencyNanos = environment.getRandom().nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS);
+            long delayedNanos = latencyNanos + fault.delayNanos();
+            if (kind == MessageFault.RESET) {
+                sender.schedule(delayedNanos, () -> result.complete(newResetResponse()));
+            } else if (kind != MessageFault.DROP) {
+                environment.schedule(kind == MessageFault.DELAY ? delayedNanos : latencyNanos, delivery);
+            }
+            if (kind == MessageFault.DUPLICATE && !message.isResponse()) {
+                isDuplicated = true;
+                environment.schedule(delayedNanos, () -> deliverRequest(response -> {}));
+            }
+        }
+
+        private void deliverRequest(Consumer<Response> responder) {
+            Listener listener = listenersByAddress.get(address);
+            if (listener == null) {
+                responder.accept(Failures.newResponse(FailureCode.UNREACHABLE, "Connection refused"));
+                return;
+            }
+            listener.openCalls().add(responder);
+            listener.process()
+                    .execute(() -> listener.handler().handle(request).whenComplete((response, error) -> {
+                        if (error != null) {
+                            trace.addViolation(
+                                    "UNEXPECTED_EXCEPTION",
+                                    address + " threw " + Throwables.getStackTraceAsString(error));
+                        } else if (listener.openCalls().remove(responder)) {
+                            checkResponse(response);
+                            responder.accept(response);
+                        }
+                    }));
+        }
+
+        private void sendResponse(Response response) {
+            // Non-admission of one copy proves nothing about the other, so a transport that duplicates must hide it.
+            boolean isUnproven = isDuplicated && response.getFailure().getOutcomeClass() == OutcomeClass.NOT_ADMITTED;
+            Response reported = isUnproven ? newResetResponse() : response;
+            transmitMessage(
+                    new Message(address, sender.getAddress(), request, reported),
+                    () -> sender.execute(() -> result.complete(reported)));
+        }
+
+        private void checkResponse(Response response) {
+            if (!response.hasFailure()) {
+                return;
+            }
+            FailureCode code = response.getFailure().getCode();
+            trace.countEvent("failure", code);
+            // Faults damage reads in transit, but never remove an object.
+            boolean mayBeDamaged =
+                    trace.getCount("store_fault.corrupt_read") + trace.getCount("store_fault.truncated_read") > 0
+                            && !response.getFailure().getMessage().endsWith("does not exist");
+            if (code == FailureCode.INTERNAL || (code == FailureCode.CORRUPT_DATA && !mayBeDamaged)) {
+                trace.addViolation(
+                        code.name(), new Message(address, sender.getAddress(), request, response).toString());
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.varve.client.CommitResult;
+import io.varve.client.Database;
+import io.varve.client.Outcome;
+import io.varve.client.Transaction;
+import io.varve.client.UnavailableException;
+import io.varve.client.UncertainOutcomeException;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.KeyClass;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The defects that journal/bugs-found-by-simulation.md describes. */
+final class RegressionTest extends ScenarioTestBase {
+    @Test
+    void deposedLeaderDoesNotReportReclaimedIndexFileAsCorruption() {
+        advanceAndTrimLog(database);
+        SimulatedProcess leader = findLeader();
+        connectOnlyWorker(leader);
+        leader.getEnvironment().pause();
+        advanceAndTrimLog(connectWorker("other"));
+        storeFaults.addRule(
+                FaultKind.HANG,
+                () -> Duration.ofMillis(200),
+                request -> request.sender() == leader && request.keyClass() != KeyClass.INDEX);
+
+        CompletableFuture<CommitResult> commit = newCommit(database, "a").commitAsync();
+        environment.runFor(Duration.ofMillis(10));
+        leader.getEnvironment().resume();
+        runSeconds(1);
+        messageFaults.clear();
+
+        await(commit);
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void callThatSharesDiscoveryKeepsItsOwnTimeout() {
+        Database target =
+                newClient("writer").timeout(Duration.ofSeconds(5)).build().getDatabase(DATABASE);
+        Cancellable fault =
+                messageFaults.addRule(MessageFault.RESET, () -> Duration.ZERO, message -> !message.isBetweenNodes());
+        CompletableFuture<CommitResult> first = newCommit(target, "a").commitAsync();
+        runSeconds(4);
+        CompletableFuture<CommitResult> second = newCommit(target, "b").commitAsync();
+
+        assertThatThrownBy(() -> await(first)).isInstanceOf(UnavailableException.class);
+        fault.cancel();
+
+        await(second);
+        assertThat(readTable()).containsExactly("b");
+    }
+
+    @Test
+    void repeatedTransactionCommitIsUncertainWhileEarlierOneIs() {
+        Transaction transaction = stageBlock(database, "a");
+        messageFaults.addTrigger(
+                this::isCommitResponseToWorker, message -> cluster.getNodes().forEach(SimulatedProcess::kill));
+        messageFaults.injectOnce(MessageFault.RESET, Duration.ZERO, this::isCommitResponseToWorker);
+        assertThatThrownBy(() -> await(transaction.commitAsync())).isInstanceOf(UncertainOutcomeException.class);
+
+        UncertainOutcomeException error =
+                catchThrowableOfType(UncertainOutcomeException.class, () -> await(transaction.commitAsync()));
+
+        restartCluster();
+        assertThat(await(database.resolveAsync(error.request())).state()).isEqualTo(Outcome.State.COMMITTED);
+        assertThat(readTable()).containsExactly("a");
+    }
+}

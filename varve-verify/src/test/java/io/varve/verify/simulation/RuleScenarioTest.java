@@ -1,0 +1,136 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.client.CommitResult;
+import io.varve.client.Snapshot;
+import io.varve.client.Transaction;
+import io.varve.client.UncertainOutcomeException;
+import io.varve.client.VersionConflictException;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Response;
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.KeyClass;
+import io.varve.simulator.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The interleavings that particular rules exist for, where {@link PublicFailureTest} has none. */
+final class RuleScenarioTest extends ScenarioTestBase {
+    /** R2. */
+    @Test
+    void lateDeletionOfAbortedBlockSparesCommittedBlockWithEqualContent() {
+        Transaction aborted = stageBlock(database, "a");
+        await(stageBlock(database, "a").commitAsync());
+
+        await(aborted.abortAsync());
+        waitUntil(() -> getCount("deleted.data") > 0);
+
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    /** R3. */
+    @Test
+    void nothingDependsOnSegmentBehindGap() {
+        SimulatedProcess leader = findLeader();
+        List<String> keys = new ArrayList<>();
+        storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.LOG), request -> keys.add(request.key()));
+        storeFaults.addRule(
+                FaultKind.REQUEST_LOST,
+                () -> Duration.ZERO,
+                request -> request.sender() == leader
+                        && request.operation() == Operation.PUT
+                        && keys.contains(request.key()));
+        CompletableFuture<CommitResult> first = newCommit(database, "a").commitAsync();
+        waitUntil(() -> !keys.isEmpty());
+        CompletableFuture<CommitResult> second = newCommit(database, "b").commitAsync();
+        environment.runFor(Duration.ofMillis(100));
+
+        assertThat(await(database.getSnapshotAsync()).getVersion()).isZero();
+        assertThat(second).isNotDone();
+        leader.kill();
+        await(CompletableFuture.allOf(first, second));
+        assertThat(readTable()).containsExactlyInAnyOrder("a", "b");
+    }
+
+    /** R5: the node would repeat a non-admitted attempt, and the client would count it as proof of no effect. */
+    @Test
+    void leaderThatStepsDownGivesNoVerdictOnRequestsInFlight() {
+        SimulatedProcess leader = findLeader();
+        storeFaults.addRule(FaultKind.REPLY_LOST, () -> Duration.ZERO, request -> request.sender() == leader);
+        List<Response> responses = new ArrayList<>();
+        messageFaults.addTrigger(this::isCommitResponseToWorker, message -> responses.add(message.response()));
+
+        CommitResult result = await(newCommit(database, "a").commitAsync());
+
+        assertThat(responses.get(0).getFailure().getCode()).isEqualTo(FailureCode.LEADERSHIP_LOST);
+        assertThat(result.replayed()).isTrue();
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    /** R7. */
+    @Test
+    void candidateThatResumesBeforeItsRootSwapLeavesLaterEpochInPlace() {
+        SimulatedProcess candidate = findStandby();
+        delayWriteAndPause(candidate, KeyClass.ROOT);
+        // Without a later checkpoint, the candidate's walk stays valid.
+        storeFaults.addRule(FaultKind.REQUEST_LOST, () -> Duration.ZERO, request -> request.isWriteOf(KeyClass.INDEX));
+        findLeader().kill();
+        waitUntil(() -> getCount("store_fault.hang") > 0);
+        await(newCommit(database, "a").commitAsync());
+
+        environment.runFor(WRITE_DELAY);
+        candidate.getEnvironment().resume();
+        runSeconds(3);
+
+        await(newCommit(database, "b").commitAsync());
+        assertThat(readTable()).containsExactly("a", "b");
+    }
+
+    /** R9. */
+    @Test
+    void lateCopyOfRefusedCommitStaysRefused() {
+        messageFaults.injectOnce(MessageFault.DUPLICATE, Duration.ofSeconds(1), this::isCommitFromWorker);
+        assertThatThrownBy(() -> await(newCommit(database, "a").expectVersion(1).commitAsync()))
+                .isInstanceOf(VersionConflictException.class);
+
+        await(newCommit(database, "b").commitAsync());
+        runSeconds(2);
+
+        assertThat(readTable()).containsExactly("b");
+    }
+
+    /** R11. */
+    @Test
+    void nonAdmissionAfterDoubtfulAttemptIsUncertain() {
+        messageFaults.addTrigger(
+                this::isCommitResponseToWorker, message -> cluster.getNodes().forEach(SimulatedProcess::kill));
+        messageFaults.injectOnce(MessageFault.RESET, Duration.ZERO, this::isCommitResponseToWorker);
+
+        assertThatThrownBy(() -> await(newCommit(database, "a").commitAsync()))
+                .isInstanceOf(UncertainOutcomeException.class);
+
+        restartCluster();
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    /** R12. */
+    @Test
+    void deposedLeaderAnswersNoStaleRead() {
+        SimulatedProcess leader = findLeader();
+        connectOnlyWorker(leader);
+        leader.getEnvironment().pause();
+        long version =
+                await(newCommit(connectWorker("other"), "a").commitAsync()).version();
+
+        CompletableFuture<Snapshot> snapshot = database.getSnapshotAsync();
+        environment.runFor(Duration.ofMillis(10));
+        leader.getEnvironment().resume();
+
+        assertThat(await(snapshot).getVersion()).isEqualTo(version);
+    }
+}

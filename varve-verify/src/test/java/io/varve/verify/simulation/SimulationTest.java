@@ -1,0 +1,76 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.simulator.FaultKind;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class SimulationTest {
+    private static final int SEED_COUNT = 60;
+    private static final int REPLAYED_SEED_COUNT = 4;
+
+    /** Prints the digest for {@link #seedsReplayExactlyInAnotherJvm}. */
+    public static void main(String[] arguments) {
+        System.out.print(runSeeds(REPLAYED_SEED_COUNT, 1).getDigest());
+    }
+
+    private static SeedBatch runSeeds(int seedCount, int threadCount) {
+        return SeedBatch.runSeeds(
+                1,
+                seedCount,
+                threadCount,
+                null,
+                result -> assertThat(result.violations())
+                        .as("violations of: varve simulate --seed %d --trace", result.seed())
+                        .isEmpty());
+    }
+
+    @Test
+    void fixedSeedsKeepAllPromisesAndCoverAllFaultsAndMaintenance() {
+        Map<String, Long> counters = runSeeds(SEED_COUNT, 2).getCounters();
+
+        List<String> expectedCounters = new ArrayList<>(List.of(
+                "calls.replayed",
+                "calls.uncertain",
+                "deleted.data",
+                "deleted.index",
+                "deleted.log",
+                "engine.checkpoints",
+                "engine.runs_merged_or_trimmed",
+                "engine.takeovers",
+                "failure.ledger_expired",
+                "failure.superseded"));
+        Arrays.stream(FaultKind.values())
+                .forEach(kind -> expectedCounters.add(Trace.getCounterName("store_fault", kind)));
+        Arrays.stream(MessageFault.values())
+                .forEach(kind -> expectedCounters.add(Trace.getCounterName("message_fault", kind)));
+        assertThat(expectedCounters)
+                .allSatisfy(name -> assertThat(counters.get(name)).as(name).isPositive());
+    }
+
+    /** Another JVM has other identity hash codes, and another iteration order of Set.of and Map.of. */
+    @Test
+    void seedsReplayExactlyInAnotherJvm() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:ActiveProcessorCount=1",
+                        "-Xmx300m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SimulationTest.class.getName())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+
+        String digest = runSeeds(REPLAYED_SEED_COUNT, 2).getDigest();
+
+        assertThat(process.getInputStream()).hasContent(digest);
+        assertThat(Simulation.runSeed(1, null).digest())
+                .isNotEqualTo(Simulation.runSeed(2, null).digest());
+    }
+}
