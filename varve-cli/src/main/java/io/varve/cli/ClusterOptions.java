@@ -1,7 +1,10 @@
 package io.varve.cli;
 
 import io.varve.client.VarveClient;
+import io.varve.cluster.CredentialOptions;
 import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of commands that contact a cluster. */
@@ -21,6 +24,13 @@ final class ClusterOptions {
             description = "Limit for each request, including its re-sends. Default: 30s.")
     private Duration timeout = Duration.ofSeconds(30);
 
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    List<String> getCredentialArguments() {
+        return credentials.toArguments();
+    }
+
     String getEndpoints() {
         return endpoints;
     }
@@ -34,6 +44,9 @@ final class ClusterOptions {
     }
 
     VarveClient openClient() {
-        return newClientBuilder().endpoints(endpoints).build();
+        return newClientBuilder()
+                .endpoints(endpoints)
+                .credentials(credentials.getCredentials())
+                .build();
     }
 }

@@ -51,7 +51,7 @@ public final class Invocation {
         return sentMutation == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
     }
 
-    OutputFormat getFormat() {
+    public OutputFormat getFormat() {
         return format;
     }
 
@@ -59,7 +59,7 @@ public final class Invocation {
         this.format = format;
     }
 
-    OutputStream getStdout() {
+    public OutputStream getStdout() {
         return stdout;
     }
 

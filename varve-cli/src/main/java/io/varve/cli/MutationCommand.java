@@ -41,8 +41,7 @@ abstract class MutationCommand extends Subcommand {
         }
         RequestId requestId = suppliedRequestId == null ? RequestId.generate() : suppliedRequestId;
         getInvocation()
-                .recordMutation(new SentMutation(
-                        cluster.getEndpoints(), database, new RequestIdentity(requestId, idempotencyKey)));
+                .recordMutation(new SentMutation(cluster, database, new RequestIdentity(requestId, idempotencyKey)));
         return requestId;
     }
 

@@ -22,7 +22,7 @@ final class ResolveCommand extends Subcommand {
     protected void runCommand() throws IOException {
         RequestIdentity identity = identityOptions.getIdentity();
         try (VarveClient client = cluster.openClient()) {
-            getInvocation().recordMutation(new SentMutation(cluster.getEndpoints(), database, identity));
+            getInvocation().recordMutation(new SentMutation(cluster, database, identity));
             printResult(
                     OutcomeCommand.describeOutcome(client.getDatabase(database).resolve(identity)));
         }

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A mutation that may have reached the cluster at {@code endpoints}. */
-record SentMutation(String endpoints, String database, RequestIdentity identity) {
+/** A mutation that may have reached {@code cluster}. */
+record SentMutation(ClusterOptions cluster, String database, RequestIdentity identity) {
     /** Returns the shell command that makes the outcome final. */
     String formatResolveCommand() {
         List<String> words = new ArrayList<>();
@@ -16,7 +16,8 @@ record SentMutation(String endpoints, String database, RequestIdentity identity)
         if (identity.idempotencyKey() != null) {
             addOption(words, "--idempotency-key", identity.idempotencyKey());
         }
-        addOption(words, "--endpoints", endpoints);
+        addOption(words, "--endpoints", cluster.getEndpoints());
+        words.addAll(cluster.getCredentialArguments());
         if (database.startsWith("-")) {
             words.addAll(List.of("--", database));
         } else {

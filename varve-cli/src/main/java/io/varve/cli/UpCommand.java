@@ -49,6 +49,9 @@ final class UpCommand extends Subcommand {
     @Option(names = "--store", paramLabel = "URI", description = "Uses this object store and starts no simulator.")
     private @Nullable URI storeUri;
 
+    @Option(names = "--tls", description = "Requires TLS and tokens, and generates both under the cluster's directory.")
+    private boolean isSecured;
+
     @Option(names = "--detach", description = "Returns once the cluster is ready. 'varve down' stops it.")
     private boolean isDetached;
 
@@ -56,11 +59,15 @@ final class UpCommand extends Subcommand {
     protected void runCommand() throws IOException {
         getInvocation().enableInterrupts();
         LocalCluster cluster = LocalCluster.start(createConfig());
-        printResult(new Fields()
+        Fields result = new Fields()
                 .add("endpoints", cluster.getEndpoints())
                 .add("store", cluster.getStoreUri())
-                .add("directory", directoryOptions.getDirectory())
-                .addRows("nodes", cluster.getNodes(), node -> describeNode(cluster, node)));
+                .add("directory", directoryOptions.getDirectory());
+        if (isSecured) {
+            result.add("cacert", cluster.getCredentials().caFile())
+                    .add("token_file", cluster.getCredentials().tokenFile());
+        }
+        printResult(result.addRows("nodes", cluster.getNodes(), node -> describeNode(cluster, node)));
         if (isDetached) {
             return;
         }
@@ -79,6 +86,7 @@ final class UpCommand extends Subcommand {
                 .basePort(basePort)
                 .externalStore(storeUri)
                 .durableStore(true)
+                .secured(isSecured)
                 .detached(isDetached);
         if (profileName != null) {
             checkArgument(storeUri == null, "--store-profile applies to the simulator, which --store replaces");

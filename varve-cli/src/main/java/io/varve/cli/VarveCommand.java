@@ -2,6 +2,7 @@ package io.varve.cli;
 
 import io.varve.bench.BenchCommand;
 import io.varve.cli.demo.DemoCommand;
+import io.varve.cli.token.TokenCommand;
 import io.varve.cluster.SimulatedStore;
 import io.varve.protocol.RequestId;
 import io.varve.server.DurationConverter;
@@ -53,6 +54,7 @@ import picocli.CommandLine.Model.OptionSpec;
             ResolveCommand.class,
             RequestIdCommand.class,
             FsckCommand.class,
+            TokenCommand.class,
             NodeCommand.class,
             StoreSimulatorCommand.class,
             BenchCommand.class,

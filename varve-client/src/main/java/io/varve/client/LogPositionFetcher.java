@@ -1,6 +1,8 @@
 package io.varve.client;
 
+import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -39,7 +41,12 @@ final class LogPositionFetcher {
         if (shard == ShardMap.UNKNOWN_SHARD) {
             return sender.apply(request);
         }
-        return queues.computeIfAbsent(shard, ignored -> new ShardQueue()).joinNextFetch(request);
+        // The shared request may have named another database, which the token does not cover.
+        return queues.computeIfAbsent(shard, ignored -> new ShardQueue())
+                .joinNextFetch(request)
+                .thenCompose(response -> Failures.hasCode(response, FailureCode.PERMISSION_DENIED)
+                        ? sender.apply(request)
+                        : CompletableFuture.completedFuture(response));
     }
 
     private record Fetch(Request request, List<CompletableFuture<Response>> waiters) {}

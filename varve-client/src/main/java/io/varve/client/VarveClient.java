@@ -13,6 +13,7 @@ import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.ListDatabases;
@@ -196,6 +197,7 @@ public final class VarveClient implements AutoCloseable {
         private Duration timeout = Duration.ofSeconds(60);
         private Duration connectTimeout = Duration.ofSeconds(10);
         private long maxPendingBytes = Runtime.getRuntime().maxMemory() / 4;
+        private Credentials credentials = Credentials.NONE;
         private @Nullable RequestHandler readFallback;
         private @Nullable Transport transport;
         private @Nullable Environment environment;
@@ -214,6 +216,12 @@ public final class VarveClient implements AutoCloseable {
                     .map(Builder::checkEndpoint)
                     .distinct()
                     .toList();
+            return this;
+        }
+
+        /** Sets the trusted certificates and the token of the gRPC transport. The default is none. */
+        public Builder credentials(Credentials credentials) {
+            this.credentials = credentials;
             return this;
         }
 
@@ -271,7 +279,7 @@ public final class VarveClient implements AutoCloseable {
             List<Runnable> closeActions = new ArrayList<>();
             Transport clientTransport = transport;
             if (clientTransport == null) {
-                clientTransport = GrpcTransport.forClient();
+                clientTransport = GrpcTransport.forClient(credentials);
                 closeActions.add(clientTransport::close);
             }
             Environment clientEnvironment = environment;

@@ -28,6 +28,7 @@ public final class ClusterConfig {
     LatencyProfile profile = LatencyProfile.S3;
     boolean isStoreDurable;
     boolean isDetached;
+    boolean isSecured;
     List<String> nodeArguments = List.of();
     Function<String, List<String>> nodeJvmOptions = name -> List.of();
     List<String> simulatorArguments = List.of();
@@ -79,6 +80,12 @@ public final class ClusterConfig {
     /** Whether the simulator and the nodes outlive this process. {@link PidFile} finds them later. */
     public ClusterConfig detached(boolean value) {
         isDetached = value;
+        return this;
+    }
+
+    /** Whether the nodes require TLS and tokens, from the {@link LocalSecrets} in the subdirectory {@code secrets}. */
+    public ClusterConfig secured(boolean value) {
+        isSecured = value;
         return this;
     }
 

@@ -1,5 +1,6 @@
 package io.varve.cluster;
 
+import io.varve.protocol.security.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,12 @@ public final class JavaCommand {
     public JavaCommand simulatorCredentials(String accessKeyId) {
         environment.put("AWS_ACCESS_KEY_ID", accessKeyId);
         environment.put("AWS_SECRET_ACCESS_KEY", SimulatedStore.SECRET_ACCESS_KEY);
+        return this;
+    }
+
+    /** Sets the variables that {@link Credentials#fromEnvironment} reads. */
+    public JavaCommand credentials(Credentials credentials) {
+        environment.putAll(credentials.toEnvironment());
         return this;
     }
 

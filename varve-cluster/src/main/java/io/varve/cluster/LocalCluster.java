@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.NodeDescriptor;
@@ -44,7 +45,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
     private final Path directory;
-    private final Transport transport = GrpcTransport.forClient();
+    private final Transport transport;
+    private final @Nullable LocalSecrets secrets;
     private final List<ServerProcess> nodes = new CopyOnWriteArrayList<>();
     private final List<JavaProcess> workers = new CopyOnWriteArrayList<>();
     private final Map<String, String> httpAddresses = new ConcurrentHashMap<>();
@@ -53,6 +55,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster(ClusterConfig config, Path directory) {
         this.directory = directory;
+        secrets = config.isSecured ? LocalSecrets.openOrCreate(directory.resolve("secrets")) : null;
+        transport = GrpcTransport.forClient(getCredentials());
         if (config.externalStore == null) {
             int port = selectPort(config, -1);
             storeUri = SimulatedStore.createUri(port);
@@ -100,6 +104,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the HOST:PORT of the HTTP listener of {@code node}, which stays the same across restarts. */
     public String getHttpAddress(ServerProcess node) {
         return Objects.requireNonNull(httpAddresses.get(node.getName()));
+    }
+
+    /** Returns the credentials of an administrator of all databases. */
+    public Credentials getCredentials() {
+        return secrets == null ? Credentials.NONE : secrets.getAdminCredentials();
     }
 
     public URI getStoreUri() {
@@ -226,6 +235,7 @@ public final class LocalCluster implements AutoCloseable {
                 .addJvmOptions(JvmOptions.readOptions("node"))
                 .addJvmOptions(config.nodeJvmOptions.apply(name))
                 .addArguments(List.of("--store", storeUri.toString()))
+                .addArguments(secrets == null ? List.of() : secrets.getNodeArguments())
                 .addArguments(config.nodeArguments);
         if (config.shardCount != null) {
             command.addArguments(List.of("--shards", config.shardCount.toString()));

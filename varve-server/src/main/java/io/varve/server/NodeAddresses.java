@@ -54,10 +54,13 @@ public record NodeAddresses(
     }
 
     String formatHttpAddress(int boundPort) {
+        return HostAndPort.fromParts(getHttpHost(), boundPort).toString();
+    }
+
+    String getHttpHost() {
         boolean sharesHost =
                 http.getAddress().isAnyLocalAddress() || http.getAddress().equals(rpc.getAddress());
         String rpcHost = advertised == null ? rpc.getHostString() : advertised.getHost();
-        return HostAndPort.fromParts(sharesHost ? rpcHost : http.getHostString(), boundPort)
-                .toString();
+        return sharesHost ? rpcHost : http.getHostString();
     }
 }

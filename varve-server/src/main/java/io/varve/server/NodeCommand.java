@@ -2,6 +2,7 @@ package io.varve.server;
 
 import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.server.security.SecurityOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -101,6 +103,9 @@ public final class NodeCommand implements Callable<Integer> {
             description = "How long a leader may leave a probe unanswered before a takeover. Default: 400ms.")
     private Duration failureTimeout = NodeOptions.DEFAULT.failureTimeout();
 
+    @Mixin
+    private SecurityOptions security = new SecurityOptions();
+
     public static void main(String[] arguments) {
         CommandLine commandLine = new CommandLine(new NodeCommand())
                 .setExecutionExceptionHandler((error, command, parseResult) -> {
@@ -116,8 +121,11 @@ public final class NodeCommand implements Callable<Integer> {
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
         CountDownLatch stopped = new CountDownLatch(1);
         try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
-            NodeServer server =
-                    NodeServer.start(store, NodeAddresses.resolve(listen, httpListen, advertise), buildOptions());
+            NodeServer server = NodeServer.start(
+                    store,
+                    NodeAddresses.resolve(listen, httpListen, advertise),
+                    security.buildConfig(),
+                    buildOptions());
             Runnable shutdown = () -> {
                 server.close();
                 stopped.countDown();

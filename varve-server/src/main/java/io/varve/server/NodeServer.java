@@ -1,10 +1,14 @@
 package io.varve.server;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.HostAndPort;
 import io.varve.protocol.Failures;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.PeerResponse;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -12,37 +16,55 @@ import io.varve.server.http.HttpRoutes;
 import io.varve.server.http.HttpServer;
 import io.varve.server.http.JsonApi;
 import io.varve.server.rpc.RpcServer;
-import io.varve.server.security.Authenticator;
 import io.varve.server.security.Authorizer;
+import io.varve.server.security.SecurityConfig;
+import io.varve.server.security.ServerSecurity;
 import io.varve.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Node} with real threads and sockets. It does not close the store. */
 public final class NodeServer implements AutoCloseable {
+    private static final long SELF_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final SystemEnvironment environment = Startup.newEnvironment("varve-node");
     private final SystemEnvironment controlEnvironment = new SystemEnvironment("varve-control", 1, 1);
-    private final GrpcTransport dataTransport = GrpcTransport.forPeer();
-    private final GrpcTransport controlTransport = GrpcTransport.forPeer();
+    private final GrpcTransport dataTransport;
+    private final GrpcTransport controlTransport;
+    private ServerSecurity security = ServerSecurity.DISABLED;
     private @Nullable RpcServer rpcServer;
     private @Nullable HttpServer httpServer;
     private volatile @Nullable Node node;
     private volatile String address = "";
     private volatile String httpAddress = "";
 
-    private NodeServer() {}
+    private NodeServer(Credentials peerCredentials) {
+        dataTransport = GrpcTransport.forPeer(peerCredentials);
+        controlTransport = GrpcTransport.forPeer(peerCredentials);
+    }
 
-    /** Starts a node with the default HTTP address. */
+    /** Starts a node on a loopback address, without TLS and authentication. */
     public static NodeServer start(
             ObjectStore store, HostAndPort listen, @Nullable String advertise, NodeOptions options) {
-        return start(store, NodeAddresses.resolve(listen.toString(), null, advertise), options);
+        return start(
+                store,
+                NodeAddresses.resolve(listen.toString(), null, advertise),
+                SecurityConfig.LOOPBACK_ONLY,
+                options);
     }
 
     /** Starts a node and returns once it has joined the cluster. */
-    public static NodeServer start(ObjectStore store, NodeAddresses addresses, NodeOptions options) {
-        NodeServer server = new NodeServer();
+    public static NodeServer start(
+            ObjectStore store, NodeAddresses addresses, SecurityConfig securityConfig, NodeOptions options) {
+        securityConfig.checkListenAddress(addresses.rpc());
+        securityConfig.checkListenAddress(addresses.http());
+        NodeServer server = new NodeServer(securityConfig.peerCredentials());
         try {
-            server.bindAddresses(addresses);
+            server.bindAddresses(addresses, securityConfig);
+            if (!securityConfig.peerCredentials().equals(Credentials.NONE)) {
+                server.verifyOwnCredentials();
+            }
             server.startNode(store, options);
             return server;
         } catch (RuntimeException e) {
@@ -51,10 +73,11 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
-    private synchronized void bindAddresses(NodeAddresses addresses) {
-        rpcServer = RpcServer.start(addresses.rpc(), this::handleRequest);
+    private synchronized void bindAddresses(NodeAddresses addresses, SecurityConfig securityConfig) {
+        security = ServerSecurity.open(securityConfig);
+        rpcServer = RpcServer.start(addresses.rpc(), this::handleRequest, security);
         address = addresses.formatRpcAddress(rpcServer.getPort());
-        httpServer = HttpServer.start(addresses.http(), createRoutes(), Authenticator.DISABLED, null);
+        httpServer = HttpServer.start(addresses.http(), addresses.getHttpHost(), createRoutes(), security);
         httpAddress = addresses.formatHttpAddress(httpServer.getPort());
     }
 
@@ -63,6 +86,22 @@ public final class NodeServer implements AutoCloseable {
         Authorizer authorizer = new Authorizer(this::handleRequest);
         new JsonApi(authorizer, environment.getBackgroundExecutor()).addRoutes(routes);
         return routes;
+    }
+
+    /** Calls this node as a peer would, because a node that its peers refuse would join and then compete with them. */
+    private void verifyOwnCredentials() {
+        Request probe =
+                Request.newBuilder().setPeer(PeerRequest.getDefaultInstance()).build();
+        String error = controlTransport
+                .send(address, probe, SELF_CALL_TIMEOUT_NANOS)
+                .join()
+                .getFailure()
+                .getMessage();
+        // Other failures prove nothing: behind NAT, a node may not reach its own advertised address.
+        checkArgument(
+                !error.contains(GrpcTransport.TLS_FAILURE_PREFIX) && !error.contains(GrpcTransport.DENIAL_PREFIX),
+                "Other nodes would refuse this node's certificate or node token. %s",
+                error);
     }
 
     private void startNode(ObjectStore store, NodeOptions options) {
@@ -119,6 +158,7 @@ public final class NodeServer implements AutoCloseable {
             httpServer.close();
             httpServer = null;
         }
+        security.close();
         dataTransport.close();
         controlTransport.close();
         controlEnvironment.close();

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -112,6 +113,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         keepAlive = HttpUtil.isKeepAlive(request);
         error = null;
         try {
+            BrowserGuard.checkRequest(
+                    request, (InetSocketAddress) channel.parent().localAddress());
             Upload.checkBodySize(HttpUtil.getContentLength(request, 0L), Upload.MAX_OBJECT_BYTES);
         } catch (S3Exception e) {
             abortConnection(e.getError());

@@ -8,6 +8,7 @@ import io.varve.client.Database;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.security.Credentials;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ public final class ClientDriver implements Driver {
             // The callbacks only write a log record, so they need no thread of their own.
             VarveClient client = VarveClient.builder()
                     .endpoints(endpoints)
+                    .credentials(Credentials.fromEnvironment())
                     .callbackExecutor(Runnable::run)
                     .build();
             client.getClusterStatus();

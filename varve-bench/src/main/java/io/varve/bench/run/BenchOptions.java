@@ -8,6 +8,7 @@ import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.Traffic;
 import io.varve.bench.load.Window;
 import io.varve.bench.peer.Peer;
+import io.varve.cluster.CredentialOptions;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,6 +118,9 @@ public final class BenchOptions {
     @Nullable
     String endpoints;
 
+    @Mixin
+    CredentialOptions credentials = new CredentialOptions();
+
     @Option(
             names = "--simulator",
             scope = INHERIT,
@@ -179,7 +183,7 @@ public final class BenchOptions {
     public LoadSpec createSpec(Traffic traffic, int defaultWorkerCount, Duration defaultDuration) {
         checkArgument(
                 endpoints == null || cluster.isDefault(),
-                "--nodes, --shards, --store-* and --node-* configure the benchmark's own cluster, and exclude --endpoints");
+                "--nodes, --shards, --tls, --store-* and --node-* configure the benchmark's own cluster, and exclude --endpoints");
         checkArgument(
                 endpoints == null || peer == null,
                 "--peer needs the benchmark's own simulator, and excludes --endpoints");

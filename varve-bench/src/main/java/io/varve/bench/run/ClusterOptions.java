@@ -74,6 +74,9 @@ final class ClusterOptions {
             description = "Adds an argument of varve node.")
     List<String> nodeArguments = new ArrayList<>();
 
+    @Option(names = "--tls", scope = INHERIT, description = "Requires TLS and tokens, from workers and between nodes.")
+    boolean isSecured;
+
     boolean isDefault() {
         return toReport().toJson().equals(new ClusterOptions().toReport().toJson());
     }
@@ -90,6 +93,7 @@ final class ClusterOptions {
                         Stream.concat(Stream.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"), nodeJvmOptions.stream())
                                 .toList())
                 .nodeArguments(nodeArguments)
+                .secured(isSecured)
                 .simulatorArguments(List.of(
                         "--seed=" + spec.seed(),
                         "--latency-multiplier=" + latencyMultiplier,
@@ -110,6 +114,7 @@ final class ClusterOptions {
         return new Report()
                 .put("node_count", nodeCount)
                 .put("shard_count", shardCount)
+                .put("tls", isSecured)
                 .put("store_profile", profileName)
                 .put("store_latency_multiplier", latencyMultiplier)
                 .put("store_slow_periods", hasSlowPeriods)

@@ -6,6 +6,7 @@ import io.varve.bench.verify.Verification;
 import io.varve.client.VarveClient;
 import io.varve.cluster.LocalCluster;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.security.Credentials;
 import io.varve.server.StoreReader;
 import io.varve.simulator.LatencyProfile;
 import io.varve.storage.ObjectStore;
@@ -27,6 +28,7 @@ public final class Deployment implements AutoCloseable {
     private final @Nullable LocalCluster cluster;
     private final String endpoints;
     private final List<URI> simulators;
+    private final Credentials credentials;
     private final VarveClient client;
 
     Deployment(BenchOptions options, LoadSpec spec, Path directory) {
@@ -40,11 +42,19 @@ public final class Deployment implements AutoCloseable {
             endpoints = options.endpoints;
             simulators = options.simulators;
         }
-        client = VarveClient.connect(endpoints);
+        credentials = cluster == null ? options.credentials.getCredentials() : cluster.getCredentials();
+        client = VarveClient.builder()
+                .endpoints(endpoints)
+                .credentials(credentials)
+                .build();
     }
 
     public VarveClient getClient() {
         return client;
+    }
+
+    public Credentials getCredentials() {
+        return credentials;
     }
 
     public String getEndpoints() {

@@ -20,6 +20,7 @@ import io.varve.bench.report.TimeSeries;
 import io.varve.bench.verify.Verification;
 import io.varve.cluster.JavaCommand;
 import io.varve.cluster.LocalCluster;
+import io.varve.protocol.security.Credentials;
 import io.varve.simulator.KeyClass;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -112,7 +113,8 @@ public final class LoadRun {
     }
 
     private Measurement measureLoad(Deployment deployment) throws IOException {
-        try (WorkerGroup workers = startWorkers("worker", ClientDriver.class, deployment.getEndpoints(), spec);
+        try (WorkerGroup workers = startWorkers(
+                        "worker", ClientDriver.class, deployment.getEndpoints(), deployment.getCredentials(), spec);
                 WorkerGroup reference = startReference(deployment)) {
             List<WorkerGroup> groups = reference == null ? List.of(workers) : List.of(workers, reference);
             groups.forEach(WorkerGroup::waitUntilReady);
@@ -144,13 +146,18 @@ public final class LoadRun {
             return null;
         }
         String storeUri = "s3://reference?region=us-east-1&endpoint=" + deployment.getSimulatorEndpoints();
-        return startWorkers("reference", StoreDriver.class, storeUri, spec.withOneWorker(REFERENCE_TRAFFIC));
+        return startWorkers(
+                "reference", StoreDriver.class, storeUri, Credentials.NONE, spec.withOneWorker(REFERENCE_TRAFFIC));
     }
 
-    private WorkerGroup startWorkers(String name, Class<? extends Driver> driver, String address, LoadSpec load)
+    private WorkerGroup startWorkers(
+            String name, Class<? extends Driver> driver, String address, Credentials credentials, LoadSpec load)
             throws IOException {
         return new WorkerGroup(
-                logFile -> new JavaCommand(driver.getName(), logFile), address, load, directory.resolve(name));
+                logFile -> new JavaCommand(driver.getName(), logFile).credentials(credentials),
+                address,
+                load,
+                directory.resolve(name));
     }
 
     private Report createReport(Measurement measurement, Verification verification) throws IOException {

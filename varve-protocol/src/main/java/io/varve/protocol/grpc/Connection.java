@@ -8,10 +8,10 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.ResponseBatch;
 import java.util.ArrayList;
@@ -25,6 +25,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class Connection {
     private static final int CALL_OVERHEAD_BYTES = 256;
 
     private final String address;
+    private final ChannelSecurity security;
     private final MethodDescriptor<RequestBatch, ResponseBatch> method;
     private final EventLoop eventLoop;
     private final Consumer<Connection> idleListener;
@@ -64,10 +66,12 @@ final class Connection {
 
     Connection(
             String address,
+            ChannelSecurity security,
             MethodDescriptor<RequestBatch, ResponseBatch> method,
             EventLoop eventLoop,
             Consumer<Connection> idleListener) {
         this.address = address;
+        this.security = security;
         this.method = method;
         this.eventLoop = eventLoop;
         this.idleListener = idleListener;
@@ -137,12 +141,11 @@ final class Connection {
         ManagedChannel channel;
         try {
             HostAndPort target = HostAndPort.fromString(address);
-            channel = NettyChannelBuilder.forAddress(target.getHost(), target.getPort())
+            channel = security.newChannelBuilder(target)
                     .eventLoopGroup(eventLoop)
                     .channelType(GrpcSettings.CHANNEL_TYPE)
                     .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                     .directExecutor()
-                    .usePlaintext()
                     .disableRetry()
                     .disableServiceConfigLookUp()
                     .flowControlWindow(GrpcSettings.FLOW_CONTROL_WINDOW_BYTES)
@@ -156,7 +159,7 @@ final class Connection {
         }
         ExchangeStream newStream = new ExchangeStream(channel);
         stream = newStream;
-        newStream.call.start(newStream, new Metadata());
+        newStream.call.start(newStream, security.newHeaders());
         newStream.call.request(Integer.MAX_VALUE);
     }
 
@@ -172,6 +175,16 @@ final class Connection {
         failUnsentCalls(reason);
         lostCalls.forEach(
                 call -> call.fail(FailureCode.CONNECTION_LOST, "Lost the connection to " + address + ": " + reason));
+    }
+
+    /** A node sends headers before it reads a request, so a stream that it refused without them had no effect. */
+    private void denyCalls(String reason) {
+        // The client of a forwarded request has a valid token, and should try another node.
+        FailureCode code =
+                method.equals(PeerGrpc.getExchangeMethod()) ? FailureCode.UNREACHABLE : FailureCode.UNAUTHENTICATED;
+        List<PendingCall> calls = new ArrayList<>(sentCalls.values());
+        calls.addAll(unsentCalls);
+        calls.forEach(call -> call.fail(code, address + " " + GrpcTransport.DENIAL_PREFIX + reason));
     }
 
     /** Thread-safe. */
@@ -267,11 +280,17 @@ final class Connection {
         final ManagedChannel channel;
         final ClientCall<RequestBatch, ResponseBatch> call;
         boolean wasReady;
+        boolean wasAccepted;
         int connectSweepCount;
 
         ExchangeStream(ManagedChannel channel) {
             this.channel = channel;
             call = channel.newCall(method, CallOptions.DEFAULT);
+        }
+
+        @Override
+        public void onHeaders(Metadata headers) {
+            wasAccepted = true;
         }
 
         @Override
@@ -297,15 +316,34 @@ final class Connection {
             }
         }
 
-        @Override
-        public void onClose(Status status, Metadata trailers) {
+        private String describeStatus(Status status) {
             Throwable cause = status.getCause();
             String detail = cause == null
                     ? status.getDescription()
                     : Throwables.getRootCause(cause).getMessage();
+            String reason = detail == null ? "gRPC status " + status.getCode() : detail;
+            if (cause instanceof SSLException) {
+                return GrpcTransport.TLS_FAILURE_PREFIX + reason;
+            }
+            boolean wasDropped = !wasReady && cause == null && status.getCode() == Status.Code.UNAVAILABLE;
+            return wasDropped
+                            && !security.usesTls(HostAndPort.fromString(address).getHost())
+                    ? reason + "; the node may require TLS"
+                    : reason;
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            String reason = describeStatus(status);
+            boolean isDenied = !wasAccepted
+                    && (status.getCode() == Status.Code.UNAUTHENTICATED
+                            || status.getCode() == Status.Code.PERMISSION_DENIED);
             runOnEventLoop(() -> {
                 if (stream == this) {
-                    closeStream(detail == null ? "gRPC status " + status.getCode() : detail);
+                    if (isDenied) {
+                        denyCalls(reason);
+                    }
+                    closeStream(reason);
                 }
             });
         }

@@ -1,5 +1,6 @@
 package io.varve.protocol.grpc;
 
+import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -23,6 +24,9 @@ public final class GrpcSettings {
 
     public static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
     public static final long KEEPALIVE_SECONDS = 10;
+
+    public static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     private GrpcSettings() {}
 

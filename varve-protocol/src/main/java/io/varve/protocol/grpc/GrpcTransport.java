@@ -4,6 +4,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
+import io.varve.protocol.security.Credentials;
+import io.varve.protocol.security.FileReloader;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.Request;
@@ -31,37 +33,51 @@ public final class GrpcTransport implements Transport {
         BULK
     }
 
-    private record ConnectionKey(String address, TrafficClass trafficClass) {}
+    /** After a reload of the credentials, new requests use new connections, and the old ones close when idle. */
+    private record ConnectionKey(String address, TrafficClass trafficClass, ChannelSecurity security) {}
+
+    /** Precedes the reason in the message of a failure that a TLS error caused. */
+    public static final String TLS_FAILURE_PREFIX = "TLS failed: ";
+
+    /** Precedes the reason in the message of a failure that a refused token caused. */
+    public static final String DENIAL_PREFIX = "refused the caller: ";
 
     private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
     private static final int MAX_THREAD_COUNT = 4;
 
     private final MethodDescriptor<RequestBatch, ResponseBatch> method;
+    private final FileReloader<ChannelSecurity> security;
     private final EventLoopGroup eventLoops;
     private final Map<ConnectionKey, Connection> connections = new ConcurrentHashMap<>();
     // Guarded by this.
     private boolean isClosed;
 
-    private GrpcTransport(String name, MethodDescriptor<RequestBatch, ResponseBatch> method) {
+    private GrpcTransport(String name, MethodDescriptor<RequestBatch, ResponseBatch> method, Credentials credentials) {
+        security = ChannelSecurity.loadCredentials(credentials);
         this.method = method;
         eventLoops = GrpcSettings.newEventLoopGroup(
                 name, Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
     }
 
-    /** Returns a transport to the public service. */
+    /** Returns a transport to the public service of nodes without TLS and authentication. */
     public static GrpcTransport forClient() {
-        return new GrpcTransport("varve-client-rpc", VarveGrpc.getExchangeMethod());
+        return forClient(Credentials.NONE);
+    }
+
+    /** Returns a transport to the public service. */
+    public static GrpcTransport forClient(Credentials credentials) {
+        return new GrpcTransport("varve-client-rpc", VarveGrpc.getExchangeMethod(), credentials);
     }
 
     /** Returns a transport to the service between nodes. */
-    public static GrpcTransport forPeer() {
-        return new GrpcTransport("varve-peer-rpc", PeerGrpc.getExchangeMethod());
+    public static GrpcTransport forPeer(Credentials credentials) {
+        return new GrpcTransport("varve-peer-rpc", PeerGrpc.getExchangeMethod(), credentials);
     }
 
     @Override
     public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
         PendingCall call = new PendingCall(request, timeoutNanos);
-        ConnectionKey key = new ConnectionKey(address, classifyRequest(request));
+        ConnectionKey key = new ConnectionKey(address, classifyRequest(request), security.getValue());
         Connection connection = connections.get(key);
         while (connection == null || !connection.tryEnqueue(call)) {
             connection = openConnection(key, connection);
@@ -78,6 +94,7 @@ public final class GrpcTransport implements Transport {
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
+            security.close();
             connections.values().forEach(Connection::close);
             // The quiet period lets gRPC finish closing its channels on these threads.
             eventLoops.shutdownGracefully(200, 5000, TimeUnit.MILLISECONDS);
@@ -92,7 +109,11 @@ public final class GrpcTransport implements Transport {
         return connections.computeIfAbsent(
                 key,
                 ignored -> new Connection(
-                        key.address(), method, eventLoops.next(), idle -> connections.remove(key, idle)));
+                        key.address(),
+                        key.security(),
+                        method,
+                        eventLoops.next(),
+                        idle -> connections.remove(key, idle)));
     }
 
     private static TrafficClass classifyRequest(Request request) {

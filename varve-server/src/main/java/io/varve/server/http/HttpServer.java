@@ -13,7 +13,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.varve.server.security.Authenticator;
+import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -43,15 +43,12 @@ public final class HttpServer implements AutoCloseable {
         this.tls = tls;
     }
 
-    /** Listens on {@code address}, with TLS if there is a {@code keyManager}, or throws {@link UncheckedIOException}. */
+    /** Listens on {@code address}, whose advertised name is {@code ownHost}, or throws {@link UncheckedIOException}. */
     public static HttpServer start(
-            InetSocketAddress address,
-            HttpRoutes routes,
-            Authenticator authenticator,
-            @Nullable KeyManager keyManager) {
+            InetSocketAddress address, String ownHost, HttpRoutes routes, ServerSecurity security) {
         HttpServer server = new HttpServer(
-                new HttpAdmission(routes, authenticator, address.getHostString()),
-                keyManager == null ? null : createTlsContext(keyManager));
+                new HttpAdmission(routes, security.getAuthenticator(), ownHost),
+                security.findKeyManager().map(HttpServer::createTlsContext).orElse(null));
         server.bindAddress(address);
         return server;
     }

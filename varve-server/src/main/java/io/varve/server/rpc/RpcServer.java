@@ -1,9 +1,13 @@
 package io.varve.server.rpc;
 
 import com.google.common.base.Throwables;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.protobuf.services.HealthStatusManager;
@@ -20,6 +24,7 @@ import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
 import io.varve.protocol.v1.VarveGrpc;
+import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -28,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,16 +54,17 @@ public final class RpcServer implements AutoCloseable {
     private final Server server;
     private volatile boolean isClosing;
 
-    private RpcServer(InetSocketAddress address, RequestHandler handler) {
-        RequestHandler peerHandler = request -> invokeHandler(handler, request);
-        RequestHandler publicHandler = request -> request.hasInternal() || request.hasPeer()
-                ? CompletableFuture.completedFuture(Failures.newResponse(
-                        FailureCode.INVALID_ARGUMENT, "Request.internal and Request.peer are valid only between nodes"))
-                : peerHandler.handle(request);
+    private RpcServer(InetSocketAddress address, RequestHandler handler, ServerSecurity security) {
+        CallGuard guard = new CallGuard(security.getAuthenticator(), request -> invokeHandler(handler, request));
+        ServerCredentials credentials = security.findKeyManager()
+                .map(keyManager ->
+                        TlsServerCredentials.newBuilder().keyManager(keyManager).build())
+                .orElseGet(InsecureServerCredentials::create);
         eventLoops = GrpcSettings.newEventLoopGroup(
                 "varve-server-rpc",
                 Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
-        server = NettyServerBuilder.forAddress(address)
+        server = NettyServerBuilder.forAddress(address, credentials)
+                .intercept(guard)
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
                 .channelType(GrpcSettings.SERVER_CHANNEL_TYPE)
@@ -69,11 +76,14 @@ public final class RpcServer implements AutoCloseable {
                 .keepAliveTime(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .addService(ServerServiceDefinition.builder(VarveGrpc.getServiceDescriptor())
-                        .addMethod(VarveGrpc.getExecuteMethod(), newExecuteHandler(publicHandler))
-                        .addMethod(VarveGrpc.getExchangeMethod(), newExchangeHandler(publicHandler))
+                        .addMethod(
+                                VarveGrpc.getExecuteMethod(),
+                                (call, headers) -> newExecuteHandler(guard.newPublicHandler(headers))
+                                        .startCall(call, headers))
+                        .addMethod(VarveGrpc.getExchangeMethod(), newExchangeHandler(guard::newPublicHandler))
                         .build())
                 .addService(ServerServiceDefinition.builder(PeerGrpc.getServiceDescriptor())
-                        .addMethod(PeerGrpc.getExchangeMethod(), newExchangeHandler(peerHandler))
+                        .addMethod(PeerGrpc.getExchangeMethod(), newExchangeHandler(guard::newPeerHandler))
                         .build())
                 .addService(health.getHealthService())
                 .addService(ProtoReflectionServiceV1.newInstance())
@@ -82,7 +92,11 @@ public final class RpcServer implements AutoCloseable {
 
     /** Listens on {@code address}, or throws {@link UncheckedIOException}. Port zero selects a free port. */
     public static RpcServer start(InetSocketAddress address, RequestHandler handler) {
-        RpcServer rpcServer = new RpcServer(address, handler);
+        return start(address, handler, ServerSecurity.DISABLED);
+    }
+
+    public static RpcServer start(InetSocketAddress address, RequestHandler handler, ServerSecurity security) {
+        RpcServer rpcServer = new RpcServer(address, handler, security);
         try {
             rpcServer.server.start();
         } catch (IOException e) {
@@ -120,8 +134,10 @@ public final class RpcServer implements AutoCloseable {
                 .awaitUninterruptibly(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
-    private ServerCallHandler<RequestBatch, ResponseBatch> newExchangeHandler(RequestHandler handler) {
+    private ServerCallHandler<RequestBatch, ResponseBatch> newExchangeHandler(
+            Function<Metadata, RequestHandler> handlerFactory) {
         return (call, headers) -> {
+            RequestHandler handler = handlerFactory.apply(headers);
             ServerExchange exchange = new ServerExchange(call, handler, findCurrentEventLoop(), exchanges::remove);
             exchanges.add(exchange);
             exchange.start();

@@ -47,6 +47,9 @@ public final class Authorizer {
         return switch (operation) {
             case GET_SNAPSHOT, LIST_TABLES, LIST_BLOCKS, READ_BLOCK, LIST_HISTORY, GET_OUTCOME -> Permission.READ;
             case LIST_DATABASES, GET_CLUSTER_STATUS, OPERATION_NOT_SET -> Permission.READ;
+            case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Permission.READ;
+            case BEGIN_TRANSACTION, STAGE_BATCH, RENEW_TRANSACTION -> Permission.WRITE;
+            case ROLLBACK_TRANSACTION, RESUME_TRANSACTION, ABORT_TRANSACTION -> Permission.WRITE;
             case COMMIT, GET_LOG_POSITION, RESOLVE -> Permission.WRITE;
             case CREATE_DATABASE, DROP_DATABASE -> Permission.ADMIN;
             default -> Permission.NODE;

@@ -9,6 +9,7 @@ import io.varve.protocol.RequestId;
 import io.varve.server.NodeAddresses;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
+import io.varve.server.security.SecurityConfig;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,6 +28,7 @@ class HttpApiTest {
     private static final NodeServer NODE = NodeServer.start(
             new MemoryObjectStore(),
             NodeAddresses.resolve("127.0.0.1:0", null, null),
+            SecurityConfig.LOOPBACK_ONLY,
             NodeOptions.builder().shardCount(1).build());
     private static final URI BASE_URI = URI.create("http://" + NODE.getHttpAddress() + "/v1/");
     private static final HttpClient CLIENT = HttpClient.newHttpClient();

@@ -16,6 +16,7 @@ import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.FailureCode;
@@ -92,7 +93,7 @@ class RpcTest {
                 .build();
         Request peer =
                 Request.newBuilder().setPeer(PeerRequest.getDefaultInstance()).build();
-        try (GrpcTransport peerTransport = GrpcTransport.forPeer()) {
+        try (GrpcTransport peerTransport = GrpcTransport.forPeer(Credentials.NONE)) {
             for (Request request : List.of(forwarded, peer)) {
                 assertFailure(send(request).join(), FailureCode.INVALID_ARGUMENT);
                 assertFailure(VarveGrpc.newBlockingStub(channel).execute(request), FailureCode.INVALID_ARGUMENT);

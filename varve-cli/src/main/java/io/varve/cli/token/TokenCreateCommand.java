@@ -1,0 +1,91 @@
+package io.varve.cli.token;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.cli.output.OutputFormat;
+import io.varve.protocol.security.Token;
+import io.varve.server.security.Grant;
+import io.varve.server.security.GrantsFile;
+import io.varve.server.security.Permission;
+import io.varve.server.security.SecretFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "create",
+        description = "Generates a token, stores its hash and prints the token, which cannot be shown again.")
+final class TokenCreateCommand extends GrantsFileCommand {
+    @Parameters(paramLabel = "NAME", description = "Identifies the token in listings and error messages.")
+    private String name = "";
+
+    @Option(
+            names = "--permission",
+            required = true,
+            paramLabel = "PERMISSION",
+            description = "read, write, admin or node.")
+    private String permissionName = "";
+
+    @Option(names = "--database", paramLabel = "DB", description = "Covers this database. Repeatable.")
+    private List<String> databases = new ArrayList<>();
+
+    @Option(
+            names = "--database-prefix",
+            paramLabel = "PREFIX",
+            description = "Covers each database whose name starts with PREFIX. Repeatable.")
+    private List<String> databasePrefixes = new ArrayList<>();
+
+    @Option(names = "--all-databases", description = "Covers every database, as a node token always does.")
+    private boolean coversAllDatabases;
+
+    @Option(
+            names = "--secret-file",
+            paramLabel = "FILE",
+            description = "Writes the token to this new file, with mode 600, instead of printing it.")
+    private @Nullable Path secretFile;
+
+    @Override
+    protected void runCommand() throws IOException {
+        Grant grant = createGrant();
+        Token token = Token.generate();
+        if (secretFile != null) {
+            checkArgument(!Files.exists(secretFile), "File %s already exists", secretFile);
+            SecretFiles.writeSecret(secretFile, token.getSecret());
+            try {
+                GrantsFile.addGrant(grantsFile, token, grant);
+            } catch (IOException | RuntimeException e) {
+                Files.delete(secretFile);
+                throw e;
+            }
+            printResult(describeGrant(grant).add("secret_file", secretFile));
+            return;
+        }
+        GrantsFile.addGrant(grantsFile, token, grant);
+        if (getInvocation().getFormat() == OutputFormat.JSON) {
+            printResult(describeGrant(grant).add("token", token.getSecret()));
+        } else {
+            getInvocation().getStdout().write((token.getSecret() + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private Grant createGrant() {
+        Permission permission = Permission.parseName(permissionName);
+        // An unset shell variable must not widen a token to every database.
+        checkArgument(!databasePrefixes.contains(""), "--database-prefix is empty; use --all-databases");
+        if (databases.isEmpty() && databasePrefixes.isEmpty()) {
+            checkArgument(
+                    coversAllDatabases || permission == Permission.NODE,
+                    "Expected --database, --database-prefix or --all-databases");
+            return Grant.forAllDatabases(name, permission);
+        }
+        checkArgument(!coversAllDatabases, "--all-databases excludes --database and --database-prefix");
+        return new Grant(name, permission, databases, databasePrefixes);
+    }
+}

@@ -1,0 +1,94 @@
+package io.varve.server.rpc;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.grpc.GrpcSettings;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.PeerGrpc;
+import io.varve.server.security.Authenticator;
+import io.varve.server.security.Authorizer;
+import io.varve.server.security.Grant;
+import io.varve.server.security.Permission;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Authenticates every gRPC call before any of its messages is read, and then each of its requests again, so that a
+ * revocation also applies to open streams.
+ */
+final class CallGuard implements ServerInterceptor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CallGuard.class);
+    private static final String NOT_A_NODE_MESSAGE = "The Peer service requires a token with the permission node";
+    private static final double WARNINGS_PER_SECOND = 0.2;
+
+    private final Authenticator authenticator;
+    private final RequestHandler node;
+    private final Authorizer authorizer;
+    private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
+
+    CallGuard(Authenticator authenticator, RequestHandler node) {
+        this.authenticator = authenticator;
+        this.node = node;
+        authorizer = new Authorizer(node);
+    }
+
+    @Override
+    public <I, O> ServerCall.Listener<I> interceptCall(
+            ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+        Optional<Grant> grant = authenticateCaller(headers).get();
+        boolean isPeerCall =
+                PeerGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
+        if (isPeerCall ? isNode(grant) : grant.isPresent()) {
+            return next.startCall(call, headers);
+        }
+        Status status = grant.isEmpty()
+                ? Status.UNAUTHENTICATED.withDescription(Authenticator.FAILURE_MESSAGE)
+                : Status.PERMISSION_DENIED.withDescription(NOT_A_NODE_MESSAGE);
+        if (warningLimiter.tryAcquire()) {
+            LOGGER.warn(
+                    "Refused {} from {}: {}",
+                    call.getMethodDescriptor().getFullMethodName(),
+                    call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+                    status.getDescription());
+        }
+        call.close(status, new Metadata());
+        return new ServerCall.Listener<>() {};
+    }
+
+    RequestHandler newPublicHandler(Metadata headers) {
+        Supplier<Optional<Grant>> caller = authenticateCaller(headers);
+        return request -> {
+            Optional<Grant> grant = caller.get();
+            return grant.isPresent()
+                    ? authorizer.executeRequest(grant.get(), request)
+                    : CompletableFuture.completedFuture(
+                            Failures.newResponse(FailureCode.UNAUTHENTICATED, Authenticator.FAILURE_MESSAGE));
+        };
+    }
+
+    RequestHandler newPeerHandler(Metadata headers) {
+        Supplier<Optional<Grant>> caller = authenticateCaller(headers);
+        // The client of a forwarded request has a valid token, and should try another node.
+        return request -> isNode(caller.get())
+                ? node.handle(request)
+                : CompletableFuture.completedFuture(Failures.newResponse(FailureCode.UNREACHABLE, NOT_A_NODE_MESSAGE));
+    }
+
+    private Supplier<Optional<Grant>> authenticateCaller(Metadata headers) {
+        return authenticator.authenticateCaller(headers.get(GrpcSettings.AUTHORIZATION));
+    }
+
+    private static boolean isNode(Optional<Grant> grant) {
+        return grant.isPresent() && grant.get().permission() == Permission.NODE;
+    }
+}
