@@ -13,6 +13,7 @@ import io.varve.engine.index.IndexCache;
 import io.varve.engine.index.IndexOptions;
 import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.ShardLog;
+import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.ObjectFormat;
@@ -74,7 +75,8 @@ class HistoryModelTest {
                         Duration.ofMillis(100),
                         Duration.ofMillis(300),
                         1 << 20,
-                        seed % 2 == 0 ? IndexOptions.TINY : IndexOptions.DEFAULT));
+                        seed % 2 == 0 ? IndexOptions.TINY : IndexOptions.DEFAULT,
+                        WritePolicy.HEDGED));
         leader = fixture.startLeader();
         models.forEach(this::createDatabase);
     }
