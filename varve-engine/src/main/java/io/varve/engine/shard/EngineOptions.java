@@ -48,10 +48,6 @@ public record EngineOptions(
         return new EngineOptions(ledgerRetention, checkpointInterval, value, inlineCommitBytes, index, writePolicy);
     }
 
-    public EngineOptions withIndex(IndexOptions value) {
-        return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, value);
-    }
-
     public EngineOptions withInlineCommitBytes(int value) {
         return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, value, index, writePolicy);
     }
