@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             BlocksWorkload.class,
             PeakWorkload.class,
             FailoverWorkload.class,
+            ImportWorkload.class,
             MergeCommand.class
         })
 public final class BenchCommand {

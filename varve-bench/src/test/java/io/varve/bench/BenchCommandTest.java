@@ -48,6 +48,16 @@ class BenchCommandTest {
     }
 
     @Test
+    void importsSurviveFaultsAndLeaveNoOrphan() throws IOException {
+        Report report = runBench(
+                "import --imports 20 --batches 10 --batch-size 1000 --faults --lease 3s --databases 10 --nodes 2 --shards 2 --node-argument=--sweep-interval=500ms --node-jvm-option=-Xms128m"
+                        + SMALL_LOAD);
+
+        assertThat(report.getNumber("import_seconds")).isPositive();
+        assertThat(report.toJson()).contains("\"committed_count\":16,\"killed_count\":4", "\"orphan_object_count\":0");
+    }
+
+    @Test
     void usesRunningClusterAndRefusesExistingDatabases(@TempDir Path directory) throws IOException {
         try (NodeServer node = NodeServer.start(
                 new MemoryObjectStore(),
@@ -71,6 +81,7 @@ class BenchCommandTest {
     @ParameterizedTest
     @CsvSource({
         "fleet --rate 0, The rate is 0.0",
+        "import --batches 100001, expected 10 to 100000",
         "hot --block-size 5000000, Block sizes are 5000000",
         "peak --rate 1e9, above the limit",
         "peak --histogram file, add --rate",

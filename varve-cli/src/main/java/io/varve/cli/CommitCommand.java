@@ -1,16 +1,16 @@
 package io.varve.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
+import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
 import io.varve.protocol.Limits;
-import java.io.BufferedInputStream;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import io.varve.protocol.RequestValidator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -21,8 +21,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "commit", description = "Commits files as raw blocks, in one new version.")
 final class CommitCommand extends MutationCommand {
-    /** Fits the stored limit even if incompressible. A change would make re-runs of keyed commits differ in content. */
-    private static final int BLOCK_BYTES = 4_000_000;
+    /** More input than this is staged in a transaction, which costs more round trips but streams. */
+    private static final int MAX_DIRECT_BYTES = 16_000_000;
 
     @Parameters(paramLabel = "DB", description = "The database.")
     private String database = "";
@@ -61,25 +61,27 @@ final class CommitCommand extends MutationCommand {
             description = "The message that the history shows.")
     private String message = "";
 
-    private int addedBlockCount;
-
     @Override
     Fields runMutation(VarveClient client) {
-        CommitBuilder commit = client.getDatabase(database)
-                .newCommit()
-                .createTableIfAbsent(table)
-                .message(message);
-        if (expectedVersion != null) {
-            checkArgument(expectedVersion >= 0, "--expected-version is %s; expected at least 0", expectedVersion);
-            commit.expectVersion(expectedVersion);
-        }
+        checkArgument(
+                expectedVersion == null || expectedVersion >= 0,
+                "--expected-version is %s; expected at least 0",
+                expectedVersion);
         if (idempotencyKey != null) {
-            commit.idempotencyKey(idempotencyKey);
+            RequestValidator.validateName("Idempotency key", idempotencyKey);
         }
-        removedBlockIds.forEach(blockId -> commit.removeBlock(table, blockId));
-        addedFiles.forEach(file -> addFile(commit, file));
-        CommitResult result = commit.requestId(beginMutation(client, database, idempotencyKey))
-                .commit();
+        FileBlocks blocks = new FileBlocks(addedFiles);
+        List<byte[]> firstBlocks = new ArrayList<>();
+        long byteCount = 0;
+        while (byteCount < MAX_DIRECT_BYTES && firstBlocks.size() < Limits.MAX_BLOCKS_PER_BATCH && blocks.hasNext()) {
+            byte[] block = requireNonNull(blocks.next());
+            firstBlocks.add(block);
+            byteCount += block.length;
+        }
+        CommitResult result = blocks.hasNext()
+                ? commitStaged(
+                        client, database, idempotencyKey, transaction -> stageBlocks(transaction, firstBlocks, blocks))
+                : commitDirectly(client, firstBlocks);
         long firstId = result.firstBlockId();
         return describeCommit(result)
                 .add(
@@ -89,28 +91,31 @@ final class CommitCommand extends MutationCommand {
                                 .toList());
     }
 
-    private void addFile(CommitBuilder commit, String file) {
-        try (InputStream input = new BufferedInputStream(file.equals("-") ? System.in : new FileInputStream(file))) {
-            for (byte[] content = input.readNBytes(BLOCK_BYTES);
-                    content.length > 0;
-                    content = input.readNBytes(BLOCK_BYTES)) {
-                commit.addBlock(table, content);
-                addedBlockCount++;
-                checkArgument(
-                        commit.getCompressedBytes() <= Limits.MAX_REQUEST_BYTES,
-                        "--add %s takes the commit to at least %s compressed bytes; the limit is %s",
-                        file,
-                        commit.getCompressedBytes(),
-                        Limits.MAX_REQUEST_BYTES);
-                checkArgument(
-                        addedBlockCount <= Limits.MAX_BLOCKS_PER_COMMIT,
-                        "--add %s takes the commit to at least %s blocks; the limit is %s",
-                        file,
-                        addedBlockCount,
-                        Limits.MAX_BLOCKS_PER_COMMIT);
-            }
-        } catch (IOException e) {
-            throw new IllegalArgumentException("Cannot read --add " + file + ": " + e.getMessage(), e);
+    private CommitResult commitDirectly(VarveClient client, List<byte[]> blocks) {
+        CommitBuilder commit = applyOptions(client.getDatabase(database).newCommit());
+        blocks.forEach(block -> commit.addBlock(table, block));
+        return commit.requestId(beginMutation(client, database, idempotencyKey)).commit();
+    }
+
+    private CommitBuilder stageBlocks(Transaction transaction, List<byte[]> firstBlocks, FileBlocks otherBlocks) {
+        try (ProgressBar progress = new ProgressBar(getInvocation(), "Staging", otherBlocks.getTotalBytes())) {
+            Iterators.concat(firstBlocks.iterator(), otherBlocks).forEachRemaining(block -> {
+                transaction.stageBlock(table, block);
+                progress.addBytes(block.length);
+            });
+            transaction.createSavepoint();
         }
+        return applyOptions(transaction.newCommit());
+    }
+
+    private CommitBuilder applyOptions(CommitBuilder commit) {
+        if (expectedVersion != null) {
+            commit.expectVersion(expectedVersion);
+        }
+        if (idempotencyKey != null) {
+            commit.idempotencyKey(idempotencyKey);
+        }
+        removedBlockIds.forEach(blockId -> commit.removeBlock(table, blockId));
+        return commit.createTableIfAbsent(table).message(message);
     }
 }

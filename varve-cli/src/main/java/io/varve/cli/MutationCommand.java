@@ -1,12 +1,17 @@
 package io.varve.cli;
 
 import io.varve.cli.output.Fields;
+import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdentity;
+import io.varve.client.Transaction;
+import io.varve.client.TransactionOptions;
+import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestId;
 import java.io.IOException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -56,6 +61,33 @@ abstract class MutationCommand extends Subcommand {
             }
             beginMutation(client, database, idempotencyKey);
             throw new IllegalStateException(e.getMessage(), e);
+        }
+    }
+
+    /** Begins a transaction, lets {@code stager} stage blocks and build the commit, and commits. A failure aborts it. */
+    final CommitResult commitStaged(
+            VarveClient client,
+            String database,
+            @Nullable String idempotencyKey,
+            Function<Transaction, CommitBuilder> stager) {
+        // Only a job that an earlier process may have run has an uncertain outcome before its commit is sent (R11).
+        boolean isRepeatable = suppliedRequestId != null || idempotencyKey != null;
+        RequestId requestId = isRepeatable ? beginMutation(client, database, idempotencyKey) : null;
+        TransactionOptions options =
+                TransactionOptions.DEFAULT.withIdempotencyKey(idempotencyKey).withRequestId(requestId);
+        getInvocation().enableInterrupts();
+        try (Transaction transaction = client.getDatabase(database).beginTransaction(options)) {
+            transaction
+                    .getExistingCommit()
+                    .ifPresent(commit -> getInvocation()
+                            .printMessage("The job was committed as version " + commit.version()
+                                    + "; comparing the content without uploading it."));
+            CommitBuilder commit = stager.apply(transaction);
+            return (isRepeatable ? commit : commit.requestId(beginMutation(client, database, null))).commit();
+        } catch (UncertainOutcomeException e) {
+            throw getInvocation().getSentMutation() == null
+                    ? new IllegalStateException("Nothing was committed: " + e.getMessage(), e)
+                    : e;
         }
     }
 

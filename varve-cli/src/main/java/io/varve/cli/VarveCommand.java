@@ -50,6 +50,7 @@ import picocli.CommandLine.Model.OptionSpec;
             RestoreCommand.class,
             WatchCommand.class,
             ExpireCommand.class,
+            TransactionCommand.class,
             OutcomeCommand.class,
             ResolveCommand.class,
             RequestIdCommand.class,

@@ -3,6 +3,9 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.varve.client.CommitResult;
+import io.varve.client.Transaction;
+import io.varve.client.VarveClient;
 import io.varve.cluster.ClusterConfig;
 import io.varve.cluster.LocalCluster;
 import io.varve.protocol.RequestId;
@@ -13,8 +16,11 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,6 +128,83 @@ class ClusterCommandsTest {
         assertThat(commit.get("block_ids")).hasSize(3);
         assertThat(runJson("cat", database, "events").assertExitCode(0).stdout().toByteArray())
                 .isEqualTo(content);
+    }
+
+    @Test
+    void stagesLargeFileAndReplaysItsKey() throws IOException {
+        byte[] content = new byte[21_000_000];
+        new Random(2).nextBytes(content);
+        Path file = Files.write(directory.resolve("large"), content);
+
+        assertThat(runCommit("--add", file, "--expected-version", 7)
+                        .parseJson(3)
+                        .get("current_version")
+                        .intValue())
+                .isZero();
+        assertThat(runCommit("--add", file, "--idempotency-key", "job")
+                        .parseJson(0)
+                        .get("block_ids"))
+                .hasSize(6);
+        assertThat(runCommit("--add", file, "--idempotency-key", "job")
+                        .parseJson(0)
+                        .get("replayed")
+                        .booleanValue())
+                .isTrue();
+        runCommit("--add", file, "--add", firstFile, "--idempotency-key", "job").assertExitCode(5);
+
+        assertThat(Arrays.equals(
+                        runJson("cat", database, "events")
+                                .assertExitCode(0)
+                                .stdout()
+                                .toByteArray(),
+                        content))
+                .isTrue();
+        assertThat(runJson("transaction", "list", database).parseJson(0).get("transactions"))
+                .isEmpty();
+    }
+
+    @Test
+    void listsAndAbortsTransactions() {
+        try (VarveClient client = VarveClient.connect(cluster.getEndpoints());
+                Transaction open = client.getDatabase(database).beginTransaction();
+                Transaction committed = client.getDatabase(database).beginTransaction()) {
+            committed.commit();
+            assertThat(runJson("transaction", "list", database).parseJson(0).findValuesAsText("id"))
+                    .containsExactly(open.getId());
+            assertThat(runJson("transaction", "abort", database, open.getId())
+                            .parseJson(0)
+                            .get("state")
+                            .textValue())
+                    .isEqualTo("aborted");
+            assertThat(runJson("transaction", "abort", database, committed.getId())
+                            .parseJson(5)
+                            .get("version")
+                            .intValue())
+                    .isEqualTo(1);
+            assertThat(runJson("transaction", "describe", database, committed.getId())
+                            .parseJson(0)
+                            .get("version")
+                            .intValue())
+                    .isEqualTo(1);
+            runJson("transaction", "describe", database, RequestId.generate()).assertExitCode(1);
+            runJson("transaction", "abort", database, "malformed").assertExitCode(1);
+        }
+    }
+
+    @Test
+    void readerSeesNoneOrAllOfAnImport() {
+        try (VarveClient client = VarveClient.connect(cluster.getEndpoints());
+                Transaction transaction = client.getDatabase(database).beginTransaction()) {
+            runCommit().assertExitCode(0);
+            IntStream.range(0, 20_000).forEach(index -> transaction.stageBlock("events", new byte[] {1}));
+            CompletableFuture<CommitResult> commit = transaction.commitAsync();
+            long blockCount;
+            do {
+                blockCount = client.getDatabase(database).getSnapshot().listBlocks("events").stream()
+                        .count();
+            } while (blockCount == 0 && !commit.isCompletedExceptionally());
+            assertThat(blockCount).isEqualTo(20_000);
+        }
     }
 
     @Test

@@ -1,8 +1,11 @@
 package io.varve.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.Response;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -42,6 +45,13 @@ final class Call<T> {
         } catch (ExecutionException e) {
             throw new IllegalStateException("Response future failed", e);
         }
+    }
+
+    /** Waits at most {@code timeout} for the call to end, in spite of interrupts, and ignores its result. */
+    void awaitQuietly(Duration timeout) {
+        CountDownLatch completion = new CountDownLatch(1);
+        operation.getResponse().thenRun(completion::countDown);
+        boolean unused = Uninterruptibles.awaitUninterruptibly(completion, timeout);
     }
 
     CompletableFuture<T> toFuture() {

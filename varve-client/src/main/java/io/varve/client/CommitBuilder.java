@@ -29,7 +29,7 @@ public final class CommitBuilder {
     private final Request.Builder request = Request.newBuilder();
     private final Commit.Builder commit = Commit.newBuilder();
     private final Map<String, TableChange.Builder> changes = new LinkedHashMap<>();
-    private long compressedBytes;
+
     private boolean isStarted;
 
     CommitBuilder(Function<Request.Builder, Call<CommitResult>> sender) {
@@ -44,11 +44,6 @@ public final class CommitBuilder {
     /** Appends a block with opaque {@code metadata} that listings return, such as a row count. */
     public CommitBuilder addBlock(String table, byte[] content, byte[] metadata) {
         return addCompressedBlock(table, BlockCodec.compressBlock(content).setMetadata(ByteString.copyFrom(metadata)));
-    }
-
-    /** Returns the compressed size of the added blocks, which counts toward the request size limit. */
-    public long getCompressedBytes() {
-        return compressedBytes;
     }
 
     /** Creates {@code table} if it does not exist, even if the commit adds nothing to it. */
@@ -152,7 +147,7 @@ public final class CommitBuilder {
 
     private CommitBuilder addCompressedBlock(String table, NewBlock.Builder block) {
         getChange(table).addAddedBlocks(block);
-        compressedBytes += block.getData().size();
+
         return this;
     }
 

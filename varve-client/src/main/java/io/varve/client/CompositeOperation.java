@@ -15,7 +15,7 @@ final class CompositeOperation implements Call.Operation {
     private final String database;
     private final CompletableFuture<String> abortReason = new CompletableFuture<>();
     private final CompletableFuture<Response> response = new CompletableFuture<>();
-    private volatile Function<Failure, VarveException> exceptionFactory = CompositeOperation::toCertainException;
+    private volatile Function<Failure, VarveException> exceptionFactory = RejectedException::fromFailure;
 
     private CompositeOperation(Database database) {
         this.dispatcher = database.getDispatcher();
@@ -32,7 +32,9 @@ final class CompositeOperation implements Call.Operation {
     }
 
     /** Returns the result of {@code future}, or a failure if the call is aborted first. */
-    CompletableFuture<Response> awaitResponse(CompletableFuture<Response> future) {
+    CompletableFuture<Response> awaitResponse(
+            CompletableFuture<Response> future, Function<Failure, VarveException> failureMapper) {
+        exceptionFactory = failureMapper;
         return future.applyToEither(abortReason.thenApply(CompositeOperation::newAbortedResponse), Function.identity());
     }
 
@@ -75,11 +77,5 @@ final class CompositeOperation implements Call.Operation {
 
     private static Response newAbortedResponse(String reason) {
         return Failures.newResponse(FailureCode.ABORTED, reason);
-    }
-
-    private static VarveException toCertainException(Failure failure) {
-        return failure.hasExistingCommit()
-                ? new AlreadyCommittedException(failure)
-                : RejectedException.fromFailure(failure);
     }
 }

@@ -107,11 +107,19 @@ public final class Database {
      * @throws AlreadyCommittedException if it has committed
      */
     public TransactionInfo abortTransaction(String id) {
-        return startAbortTransaction(id).awaitResult();
+        return startAbortTransaction(id, "").awaitResult();
     }
 
     public CompletableFuture<TransactionInfo> abortTransactionAsync(String id) {
-        return startAbortTransaction(id).toFuture();
+        return startAbortTransaction(id, "").toFuture();
+    }
+
+    public TransactionInfo abortTransaction(String id, RequestId requestId) {
+        return startAbortTransaction(id, requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<TransactionInfo> abortTransactionAsync(String id, RequestId requestId) {
+        return startAbortTransaction(id, requestId.toString()).toFuture();
     }
 
     /** Lists the open transactions, oldest first. */
@@ -304,8 +312,8 @@ public final class Database {
                 TransactionInfo::fromResponse);
     }
 
-    private Call<TransactionInfo> startAbortTransaction(String id) {
-        Request.Builder request = Request.newBuilder();
+    private Call<TransactionInfo> startAbortTransaction(String id, String requestId) {
+        Request.Builder request = Request.newBuilder().setRequestId(requestId);
         request.getAbortTransactionBuilder().getTransactionBuilder().setId(id);
         return startMutation(request, TransactionInfo::fromResponse);
     }

@@ -6,20 +6,21 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TransactionHandle;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** Renews one lease until it is stopped, the lease is lost or the client is closed. Thread-safe. */
 final class LeaseRenewer {
     private static final int RENEWALS_PER_LEASE = 4;
 
-    /** A lost renewal must not delay the next one, and an unavailable leader must not accumulate them. */
+    /** A re-send extends no lease if only its reply was lost, so a new renewal replaces the oldest pending one. */
     private static final int MAX_PENDING_RENEWALS = 3;
 
     private final Database database;
     private final RenewTransaction renewal;
     private final EventLoop eventLoop;
     private final long intervalNanos;
-    private final AtomicInteger pendingCount = new AtomicInteger();
+    private final Queue<Call.Operation> recentRenewals = new ArrayDeque<>();
     private volatile boolean isStopped;
 
     LeaseRenewer(Database database, TransactionHandle handle, Duration lease) {
@@ -42,23 +43,22 @@ final class LeaseRenewer {
     }
 
     private void renewLease() {
-        if (isStopped) {
+        if (isStopped || database.getDispatcher().getPoller().isClosed()) {
             return;
         }
         eventLoop.schedule(intervalNanos, this::renewLease);
-        if (pendingCount.get() < MAX_PENDING_RENEWALS) {
-            pendingCount.incrementAndGet();
-            database.getDispatcher()
-                    .startMutationOperation(newRequest(), null)
-                    .getResponse()
-                    .thenAccept(this::handleResponse);
+        if (recentRenewals.size() == MAX_PENDING_RENEWALS) {
+            recentRenewals.remove().abort("A later renewal replaced this one");
         }
+        Call.Operation operation = database.getDispatcher().startMutationOperation(newRequest(), null);
+        recentRenewals.add(operation);
+        operation.getResponse().thenAccept(this::handleResponse);
     }
 
     private void handleResponse(Response response) {
-        pendingCount.decrementAndGet();
+
         switch (response.getFailure().getCode()) {
-            case TRANSACTION_CLOSED, TRANSACTION_FENCED, ALREADY_COMMITTED, ABORTED -> stop();
+            case TRANSACTION_CLOSED, TRANSACTION_FENCED, ALREADY_COMMITTED -> stop();
             default -> {}
         }
     }

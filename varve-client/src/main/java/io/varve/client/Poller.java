@@ -54,6 +54,10 @@ final class Poller {
         }
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     void close() {
         isClosed = true;
         tasks.forEach(task -> task.abort(CLOSED_REASON));

@@ -58,8 +58,7 @@ final class StagingPipeline {
                         ignored -> sendBatch(blocks, index, handle),
                         dispatcher.getEnvironment().getBackgroundExecutor())
                 .exceptionally(error -> {
-                    // The summary still counts the batch, so the leader refuses a commit without it.
-                    recordFailure(Failures.newResponse(
+                    recordStatus(Failures.newResponse(
                             FailureCode.INTERNAL,
                             "Encoding batch " + index + " failed: " + Futures.unwrapCause(error)));
                     return Batch.getDefaultInstance();
@@ -83,9 +82,21 @@ final class StagingPipeline {
         return requireNonNull(status.get());
     }
 
-    /** Stops sending batches. Later ones are only hashed. */
-    void recordFailure(Response failure) {
-        status.compareAndSet(Response.getDefaultInstance(), failure);
+    /** Returns {@code response}. If it is a failure, later batches are hashed and not sent. */
+    Response recordStatus(Response response) {
+        if (response.hasFailure()) {
+            status.compareAndSet(Response.getDefaultInstance(), response);
+        }
+        return response;
+    }
+
+    /**
+     * Returns what a commit names, after {@link #awaitBatches}. A batch that was reported as failed may have arrived, so the
+     * summary then names one batch too many: the leader can replay an earlier commit of the content, but makes no new one.
+     */
+    Savepoint getCommittableSummary() {
+        Savepoint answered = awaitBatches().join();
+        return getStatus().hasFailure() ? answered.withBatch(Batch.getDefaultInstance()) : answered;
     }
 
     /** Returns the batch without its data, once it is answered. */
@@ -105,9 +116,7 @@ final class StagingPipeline {
                 .startMutationOperation(request, null)
                 .getResponse()
                 .thenApply(response -> {
-                    if (response.hasFailure()) {
-                        recordFailure(response);
-                    }
+                    recordStatus(response);
                     return hashes;
                 });
     }

@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * Stages any amount of data in bounded memory, and commits it as one version. Readers see none of it before that. The
  * client renews the lease until the transaction is committed, closed or detached.
  *
- * <p>Blocks are compressed and sent in the background, so a failure surfaces in a later call. It means that the blocks
- * since the last savepoint may be missing: roll back to a savepoint, or close the transaction.
+ * <p>Blocks are compressed and sent in the background, so a failure surfaces in a later call. The transaction then
+ * cannot commit until it is rolled back to a savepoint.
  *
  * <p>Thread-safe, but staging during a commit or a rollback throws {@link IllegalStateException}.
  */
 public final class Transaction implements AutoCloseable {
     private static final byte[] NO_METADATA = {};
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private enum Phase {
         OPEN,
@@ -188,10 +189,10 @@ public final class Transaction implements AutoCloseable {
     public synchronized void detach() {
         phase = Phase.CLOSED;
         renewer.stop();
-        pipeline.recordFailure(Failures.newResponse(FailureCode.ABORTED, "Transaction " + getId() + " was closed"));
+        pipeline.recordStatus(Failures.newResponse(FailureCode.ABORTED, "Transaction " + getId() + " was closed"));
     }
 
-    /** Aborts the transaction unless it is committed or detached. It throws nothing. */
+    /** Aborts the transaction unless it is committed or detached. If that fails or is slow, the lease expires instead. */
     @Override
     public void close() {
         synchronized (this) {
@@ -199,11 +200,7 @@ public final class Transaction implements AutoCloseable {
                 return;
             }
         }
-        try {
-            abort();
-        } catch (VarveException e) {
-            // Either the transaction is not this owner's to abort, or its lease now expires.
-        }
+        startAbort().awaitQuietly(CLOSE_TIMEOUT);
     }
 
     private Call<Void> startStage(String table, byte[] content, byte[] metadata) {
@@ -234,11 +231,27 @@ public final class Transaction implements AutoCloseable {
         return CompositeOperation.startCall(
                 database,
                 operation -> operation
-                        .awaitResponse(result.thenApply(ignored -> current.getStatus()))
+                        .awaitResponse(result.thenApply(ignored -> current.getStatus()), this::describeStagingFailure)
+                        .thenApply(current::recordStatus)
                         .thenApply(ignoreIfCommitted)
                         .thenCompose(status -> job.resolveFailure(operation, status))
                         .thenApply(ignoreIfCommitted),
                 response -> result.join());
+    }
+
+    /** A batch without an answer is a plain error too, because this object never commits it. */
+    private VarveException describeStagingFailure(Failure failure) {
+        return switch (failure.getCode()) {
+            case ALREADY_COMMITTED -> new AlreadyCommittedException(failure);
+            case LEDGER_EXPIRED ->
+                new UncertainOutcomeException(
+                        Request.newBuilder()
+                                .setDatabase(database.getName())
+                                .setRequestId(getId())
+                                .build(),
+                        failure);
+            default -> RejectedException.fromFailure(failure);
+        };
     }
 
     private Call<Void> startRollback(Savepoint savepoint) {
@@ -258,7 +271,7 @@ public final class Transaction implements AutoCloseable {
         StagingPipeline replacement = new StagingPipeline(database, job, savepoint);
         synchronized (this) {
             getOpenPipeline()
-                    .recordFailure(
+                    .recordStatus(
                             Failures.newResponse(FailureCode.ABORTED, "Transaction " + getId() + " was rolled back"));
             rollback.setTransaction(enterPhase(Phase.ROLLING_BACK));
             savepoints.tailMap(savepoint.getBatchCount(), false).clear();
@@ -267,9 +280,7 @@ public final class Transaction implements AutoCloseable {
         return operation
                 .sendMutation(Request.newBuilder().setRollbackTransaction(rollback))
                 .thenApply(response -> {
-                    if (response.hasFailure()) {
-                        replacement.recordFailure(response);
-                    }
+                    replacement.recordStatus(response);
                     leavePhase(Phase.OPEN);
                     return response;
                 });
@@ -284,11 +295,12 @@ public final class Transaction implements AutoCloseable {
         }
         CompletableFuture<Savepoint> summary = current.awaitBatches();
         return operation
-                .awaitResponse(summary.thenApply(ignored -> Response.getDefaultInstance()))
+                .awaitResponse(
+                        summary.thenApply(ignored -> Response.getDefaultInstance()), this::describeStagingFailure)
                 .thenCompose(waitResult -> {
                     // After an abort the mutation is classified, and not sent.
                     if (!waitResult.hasFailure()) {
-                        summary.join().copyTo(request.getCommitBuilder());
+                        current.getCommittableSummary().copyTo(request.getCommitBuilder());
                     }
                     return operation.sendMutation(request);
                 })

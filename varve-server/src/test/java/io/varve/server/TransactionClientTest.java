@@ -12,6 +12,7 @@ import io.varve.client.Savepoint;
 import io.varve.client.Transaction;
 import io.varve.client.TransactionInfo;
 import io.varve.client.TransactionOptions;
+import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Limits;
@@ -129,6 +130,17 @@ class TransactionClientTest extends TransactionFixture {
         await(transaction.rollbackToAsync(savepoint));
         await(transaction.commitAsync());
         assertThat(readTable(TABLE)).containsExactly("a");
+    }
+
+    @Test
+    void batchThatWasReportedAsFailedIsNotCommittedAlthoughItArrived() {
+        Transaction transaction = await(database.beginTransactionAsync());
+        cluster.dropsMessage = (from, to) -> to.startsWith("worker");
+        assertThatThrownBy(() -> stageBatches(transaction, "a")).isInstanceOf(UnavailableException.class);
+        cluster.healNetwork();
+        assertThat(await(transaction.renewAsync()).batchCount()).isEqualTo(1);
+        assertRejected(transaction.commitAsync(), FailureCode.TIMEOUT);
+        assertThat(await(database.getSnapshotAsync()).getVersion()).isZero();
     }
 
     @Test

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * Makes unique blocks of trace spans that compress about 2:1, to a given stored size. A block is a unique header
  * and a random slice of a corpus, so making one costs a copy. Instances are thread-safe.
  */
-final class BlockGenerator {
+public final class BlockGenerator {
     /** A trace id, a request id, a span id and a parent span id. */
     private static final int ID_BYTES = 48;
 
@@ -34,7 +34,7 @@ final class BlockGenerator {
     /** Measured uncompressed lengths, by mean stored size. */
     private final NavigableMap<Double, Integer> lengths = new TreeMap<>();
 
-    BlockGenerator(int maxStoredBytes, RandomGenerator random) {
+    public BlockGenerator(int maxStoredBytes, RandomGenerator random) {
         generatorId = random.nextLong();
         corpus = createCorpus(Math.max(4 << 20, 6 * maxStoredBytes), random);
         double storedBytes = 0;
@@ -45,7 +45,7 @@ final class BlockGenerator {
     }
 
     /** Blocks with different {@code sequence} values differ. */
-    byte[] createBlock(int sequence, int storedBytes) {
+    public byte[] createBlock(int sequence, int storedBytes) {
         Map.Entry<Double, Integer> lower = requireNonNull(lengths.floorEntry((double) storedBytes));
         Map.Entry<Double, Integer> upper = requireNonNull(lengths.higherEntry((double) storedBytes));
         double fraction = (storedBytes - lower.getKey()) / (upper.getKey() - lower.getKey());

@@ -84,7 +84,8 @@ public final class WorkerGroup implements AutoCloseable {
         processes.forEach(JavaProcess::kill);
     }
 
-    private static String readLine(JavaProcess process) {
+    /** Returns the next line of a worker, or fails with the end of its log. */
+    public static String readLine(JavaProcess process) {
         String line = process.readLine();
         if (line == null) {
             throw new IllegalStateException("Worker " + process.getPid() + " exited early:\n" + process.readLogTail());

@@ -28,7 +28,11 @@ public final class LoadSummary {
     private long warmUpErrorCount;
 
     public LoadSummary(LoadSpec spec, List<OperationLog> logs) {
-        window = spec.window();
+        this(spec, spec.window(), logs);
+    }
+
+    public LoadSummary(LoadSpec spec, Window window, List<OperationLog> logs) {
+        this.window = window;
         firstQuietIndex = new DatabaseDistribution(spec.traffic().databaseCount()).getFirstQuietIndex();
         logs.forEach(log -> log.forEach(this::addOperation));
     }

@@ -82,10 +82,12 @@ final class ClusterOptions {
     }
 
     /** Memory is touched before the run, because page faults on a virtual machine would dominate the tail. */
-    ClusterConfig createConfig(Path directory, LoadSpec spec) {
+    ClusterConfig createConfig(Path directory, LoadSpec spec, long extraStoredBytes) {
         Traffic traffic = spec.traffic();
         double commitCount = traffic.commitsPerSecond() * spec.window().endMicros() / 1e6;
-        long storeMib = 256 + ((long) (commitCount * (traffic.blockSizes().getMeanBytes() + METADATA_BYTES)) >> 20);
+        long storeMib = 256
+                + (extraStoredBytes >> 20)
+                + ((long) (commitCount * (traffic.blockSizes().getMeanBytes() + METADATA_BYTES)) >> 20);
         ClusterConfig config = new ClusterConfig(directory).nodeCount(nodeCount).shardCount(shardCount);
         long heapMib = Math.min(4096, MEMORY_MIB / 4 / nodeCount);
         return config.profile(LatencyProfile.parseName(profileName))

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test: one that this process starts and stops, or the one at {@code --endpoints}. */
@@ -31,9 +32,9 @@ public final class Deployment implements AutoCloseable {
     private final Credentials credentials;
     private final VarveClient client;
 
-    Deployment(BenchOptions options, LoadSpec spec, Path directory) {
+    Deployment(BenchOptions options, LoadSpec spec, long extraStoredBytes, Path directory) {
         if (options.endpoints == null) {
-            cluster = LocalCluster.start(options.cluster.createConfig(directory, spec));
+            cluster = LocalCluster.start(options.cluster.createConfig(directory, spec, extraStoredBytes));
             endpoints = cluster.getEndpoints();
             simulators = List.of(URI.create("http://" + cluster.getSimulator().getAddress()));
             options.cluster.injectFaults(cluster.getSimulatorControl());
@@ -75,14 +76,14 @@ public final class Deployment implements AutoCloseable {
     }
 
     /** Fails if a database exists, so a run never writes to one that it did not create. */
-    void createDatabases(LoadSpec spec) {
+    public void createDatabases(Stream<String> names) {
         Deque<CompletableFuture<?>> creations = new ArrayDeque<>();
-        for (int index = 0; index < spec.traffic().databaseCount(); index++) {
-            creations.add(client.createDatabaseAsync(spec.getDatabaseName(index)));
+        names.forEachOrdered(name -> {
+            creations.add(client.createDatabaseAsync(name));
             if (creations.size() == CONCURRENT_CREATE_COUNT) {
                 waitForCreation(creations.remove());
             }
-        }
+        });
         creations.forEach(Deployment::waitForCreation);
     }
 

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run from start to finish: cluster, databases, warm-up, measurement, peer and verification. */
@@ -80,9 +81,9 @@ public final class LoadRun {
         return report;
     }
 
-    static <T> CompletableFuture<T> runInThread(Supplier<T> task) {
+    public static <T> CompletableFuture<T> runInThread(Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, runnable -> {
-            Thread thread = new Thread(runnable, "bench-usage");
+            Thread thread = new Thread(runnable, "bench-task");
             thread.setDaemon(true);
             thread.start();
         });
@@ -90,9 +91,11 @@ public final class LoadRun {
 
     private Report runPhases(Optional<PeerRun> peer) throws IOException {
         progress.println((options.hasEndpoints() ? "Connecting" : "Starting a cluster") + "; logs are in " + directory);
-        try (Deployment deployment = new Deployment(options, spec, directory)) {
+        try (Deployment deployment = new Deployment(options, spec, scenario.getStoredBytes(), directory)) {
             progress.println("Creating " + spec.traffic().databaseCount() + " databases");
-            deployment.createDatabases(spec);
+            deployment.createDatabases(
+                    IntStream.range(0, spec.traffic().databaseCount()).mapToObj(spec::getDatabaseName));
+            scenario.prepareRun(deployment, directory);
             Measurement measurement = measureLoad(deployment);
             Report memory = NodeMemory.measureNodes(
                     deployment.findLocalCluster().map(LocalCluster::getNodes).orElse(List.of()));

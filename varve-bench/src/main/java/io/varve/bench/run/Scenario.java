@@ -3,11 +3,21 @@ package io.varve.bench.run;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.report.Report;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** What a workload does beside its open-loop load, such as stopping nodes. An instance serves one run. */
 public interface Scenario {
     Scenario NONE = new Scenario() {};
+
+    /** Returns how many bytes the scenario adds to the store, for which the simulator preallocates memory. */
+    default long getStoredBytes() {
+        return 0;
+    }
+
+    /** Runs before the load starts. {@code directory} holds the logs of the run's processes. */
+    default void prepareRun(Deployment deployment, Path directory) throws IOException {}
 
     /** Runs while the workers offer the load, from the start of the warm-up. */
     default void runBesideLoad(Deployment deployment, RunClock clock) {}

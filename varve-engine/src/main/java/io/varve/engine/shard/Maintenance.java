@@ -55,7 +55,12 @@ final class Maintenance {
                 "release",
                 options.sweepInterval(),
                 new Releaser(epoch.getLog(), epoch, uploadGenerations, indexWriter, options.index())::runRound);
-        repeatTask("queued sweep", options.sweepInterval(), sweeper::sweepDueDirectories);
+        // The first round is early, so that leaders with short tenures still reclaim.
+        repeatTask(
+                "queued sweep",
+                min(TIMER_INTERVAL, options.sweepInterval()),
+                options.sweepInterval(),
+                sweeper::sweepDueDirectories);
         repeatTask("checkpoint sweep", options.sweepInterval(), sweeper::sweepBehindCheckpoint);
     }
 
@@ -87,8 +92,12 @@ final class Maintenance {
     }
 
     private void repeatTask(String name, Duration interval, Supplier<CompletableFuture<Void>> task) {
-        long jitterNanos = epoch.getEnvironment().getRandom().nextLong(interval.toNanos() / 4 + 1);
-        epoch.getLog().store().getEventLoop().schedule(interval.toNanos() + jitterNanos, () -> {
+        repeatTask(name, interval, interval, task);
+    }
+
+    private void repeatTask(String name, Duration delay, Duration interval, Supplier<CompletableFuture<Void>> task) {
+        long jitterNanos = epoch.getEnvironment().getRandom().nextLong(delay.toNanos() / 4 + 1);
+        epoch.getLog().store().getEventLoop().schedule(delay.toNanos() + jitterNanos, () -> {
             if (epoch.hasEnded()) {
                 return;
             }

@@ -26,6 +26,8 @@ final class ScriptedStore implements ObjectStore {
     private Predicate<String> isHeld = request -> false;
     private UnaryOperator<WriteResult> replyMapper = UnaryOperator.identity();
     private int requestCount;
+    private long byteCount;
+    private long indexByteCount;
 
     ScriptedStore(ObjectStore store, VirtualEnvironment environment) {
         this.store = store;
@@ -47,17 +49,30 @@ final class ScriptedStore implements ObjectStore {
         replyMapper = mapper;
     }
 
+    /** Returns the bytes of all created objects and all reads. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    long getIndexByteCount() {
+        return indexByteCount;
+    }
+
     int getRequestCount() {
         return requestCount;
     }
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        return sendRequest("get " + key, () -> store.get(key, range));
+        return sendRequest(
+                "get " + key,
+                () -> store.get(key, range)
+                        .whenComplete((stored, error) -> stored.ifPresent(object -> countBytes(key, object.bytes()))));
     }
 
     @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        countBytes(key, bytes);
         return sendRequest("put " + key, () -> store.putIfAbsent(key, bytes).thenApply(replyMapper));
     }
 
@@ -91,5 +106,10 @@ final class ScriptedStore implements ObjectStore {
                     TimeUnit.MILLISECONDS.toNanos(environment.getRandom().nextInt(10, 60)), delivery);
         }
         return reply;
+    }
+
+    private void countBytes(String key, ByteBuffer bytes) {
+        byteCount += bytes.remaining();
+        indexByteCount += key.contains("/index/") ? bytes.remaining() : 0;
     }
 }

@@ -15,6 +15,7 @@ import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ReadBlock;
@@ -111,6 +112,15 @@ final class ShardFixture {
 
         Response readFromStore(Request.Builder request) {
             return environment.await(shard.readFromStore(request.build()));
+        }
+
+        /** Uploads the blocks of {@code request} as a node does, and returns the request that registers them. */
+        Request.Builder uploadBlocks(Request.Builder request) {
+            long generation = execute(newRequest()
+                            .setGetLogPosition(GetLogPosition.newBuilder().setForUpload(true)))
+                    .getLogStatus()
+                    .getUploadGeneration();
+            return environment.await(new BlockStore(client).uploadBlocks(0, generation, request.build())).toBuilder();
         }
 
         long readLatestVersion() {

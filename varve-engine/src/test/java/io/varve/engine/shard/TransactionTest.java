@@ -1,0 +1,227 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.Limits;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.BeginTransaction;
+import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.BlockPage;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RollbackTransaction;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransactionTest {
+    private final ShardFixture fixture =
+            new ShardFixture(3, EngineOptions.DEFAULT.withLedgerRetention(Duration.ofMinutes(10)));
+    private final VirtualEnvironment environment = fixture.environment;
+    private final ShardFixture.TestNode leader = fixture.startLeaderWithDatabase();
+    private final TestTransaction transaction = new TestTransaction(fixture, leader);
+
+    @Test
+    void commitMustNameExactlyTheJournal() {
+        transaction.stageBatch(leader, 2, "c");
+        transaction.stageBatch(leader, 0, "a");
+        assertMismatch(2, "a", "c");
+        assertMismatch(3, "a", "b", "c");
+        assertFailure(transaction.stageBatch(leader, 0, "b"), FailureCode.JOURNAL_MISMATCH);
+        transaction.stageBatch(leader, 1, "b");
+        assertMismatch(2, "a", "b");
+        assertMismatch(3, "a", "b");
+        assertMismatch(3, "a", "c", "b");
+
+        leader.execute(transaction.newCommit(3, "a", "b", "c"));
+        assertThat(leader.readTable(1)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void refusedCommitFencesEarlierAttempts() {
+        transaction.stageBatch(leader, 0, "a");
+        Request.Builder delayed = transaction.newCommit(1, "a");
+        transaction.handle.setSequence(1);
+        assertMismatch(1, "b");
+        assertFailure(leader.execute(delayed), FailureCode.TRANSACTION_FENCED);
+        assertThat(leader.execute(transaction.newCommit(1, "a")).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void rollbackFencesDelayedBatches() {
+        Request.Builder delayed = leader.uploadBlocks(transaction.newStage(0, "a"));
+        leader.execute(fixture.newRequest()
+                .setRollbackTransaction(RollbackTransaction.newBuilder().setTransaction(transaction.handle)));
+        assertFailure(leader.execute(delayed), FailureCode.TRANSACTION_FENCED);
+    }
+
+    @Test
+    void committedTransactionReportsItsVersionUntilItIsForgotten() {
+        transaction.stageBatch(leader, 0, "a");
+        leader.execute(transaction.newCommit(1, "a"));
+        environment.runFor(Duration.ofMinutes(9));
+        assertThat(List.of(
+                        leader.execute(transaction.newAbort()),
+                        leader.execute(transaction.newRenewal()),
+                        transaction.stageBatch(leader, 1, "b")))
+                .map(response -> response.getFailure().getExistingCommit().getVersion())
+                .containsOnly(1L);
+
+        environment.runFor(Duration.ofMinutes(15));
+        assertFailure(leader.execute(transaction.newCommit(1, "a")), FailureCode.LEDGER_EXPIRED);
+        Request.Builder begin = fixture.newRequest()
+                .setRequestId(transaction.handle.getId())
+                .setBeginTransaction(BeginTransaction.getDefaultInstance());
+        assertFailure(leader.execute(begin), FailureCode.LEDGER_EXPIRED);
+        assertThat(leader.readTable(1)).containsExactly("a");
+    }
+
+    @Test
+    void droppingTheDatabaseAbortsItsTransactions() {
+        transaction.stageBatch(leader, 0, "a");
+        leader.execute(
+                fixture.newRequest().setDropDatabase(DropDatabase.newBuilder().setForce(true)));
+        leader.execute(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        assertFailure(leader.execute(transaction.newCommit(1, "a")), FailureCode.TRANSACTION_CLOSED);
+        environment.runFor(Duration.ofMinutes(2));
+        assertThat(fixture.listKeys("data/")).isEmpty();
+    }
+
+    @Test
+    void storeRequestsAndBytesOfABatchDoNotGrow() {
+        List<StoreCost> fifths = IntStream.range(0, 5)
+                .mapToObj(fifth -> measureThousandBatches(1000 * fifth))
+                .toList();
+        assertThat(fifths.get(4).requestCount())
+                .isBetween(2000.0, 1.05 * fifths.get(0).requestCount());
+        assertThat(fifths.get(4).logAndDataBytes())
+                .isBetween(1e5, 1.05 * fifths.get(0).logAndDataBytes());
+        // A new index has nothing to merge yet. A cost linear in the journal's length would give 1.8 here.
+        assertThat(fifths.get(4).indexBytes())
+                .isBetween(1e5, 1.2 * fifths.get(2).indexBytes());
+    }
+
+    @Test
+    void largeCommitUsesSmallSegmentsAndDelaysOnlyItsOwnDatabase() {
+        leader.execute(
+                fixture.newRequest().setDatabase("other").setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        Request commit = stageThousands(Limits.MAX_BLOCKS_PER_COMMIT / 1000).build();
+        assertFailure(transaction.stageBatch(leader, 100, "surplus"), FailureCode.TRANSACTION_TOO_LARGE);
+
+        CompletableFuture<Response> large = leader.shard.executeAsLeader(commit);
+        environment.runFor(Duration.ofMillis(500));
+        CompletableFuture<Response> resent = leader.shard.executeAsLeader(commit);
+        CompletableFuture<Response> sameDatabase =
+                leader.shard.executeAsLeader(fixture.newCommit("a").build());
+        assertThat(leader.execute(fixture.newCommit("a").setDatabase("other")).hasReceipt())
+                .isTrue();
+        assertThat(large).isNotDone();
+
+        assertThat(environment.await(large).getReceipt().getAddedBlockCount()).isEqualTo(100_000);
+        assertThat(environment.await(resent).getReceipt())
+                .isEqualTo(large.join().getReceipt());
+        assertThat(environment.await(sameDatabase).getReceipt().getFirstBlockId())
+                .isEqualTo(100_001);
+        assertThat(fixture.store.list("shards/0/log/", null).join().entries())
+                .allMatch(entry -> entry.size() < 1 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeCommitThatLosesItsLeaderIsInvisibleUntilItIsSentAgain(boolean hasOtherCommit) {
+        leader.execute(fixture.newCommit("first"));
+        Request.Builder commit = stageThousands(30);
+        leader.shard.executeAsLeader(commit.build());
+        environment.runFor(Duration.ofMillis(50));
+        leader.connection.holdRequests(".*");
+        ShardFixture.TestNode successor = fixture.startLeader();
+
+        assertThat(successor.readTable(successor.readLatestVersion())).containsExactly("first");
+        Request.Builder removal = fixture.newCommit();
+        removal.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(2);
+        assertFailure(successor.execute(removal), FailureCode.BLOCK_NOT_FOUND);
+        if (hasOtherCommit) {
+            assertThat(successor
+                            .execute(fixture.newCommit("second"))
+                            .getReceipt()
+                            .getFirstBlockId())
+                    .isEqualTo(30_002);
+            assertThat(successor.readTable(2)).containsExactly("first", "second");
+        }
+        long version = successor.execute(commit).getReceipt().getVersion();
+        assertThat(version).isEqualTo(hasOtherCommit ? 3 : 2);
+        assertThat(listHashes(successor, version).stream().skip(version - 1).toList())
+                .isEqualTo(Stream.of(createBlocks(0, 30_000))
+                        .map(block -> BlockCodec.hashContent(block.getBytes(StandardCharsets.UTF_8)))
+                        .toList());
+    }
+
+    private record StoreCost(double requestCount, double logAndDataBytes, double indexBytes) {}
+
+    private StoreCost measureThousandBatches(int firstIndex) {
+        ScriptedStore store = leader.connection;
+        long startRequestCount = store.getRequestCount();
+        long startBytes = store.getByteCount();
+        long startIndexBytes = store.getIndexByteCount();
+        for (int index = firstIndex; index < firstIndex + 1000; index++) {
+            assertThat(transaction
+                            .stageBatch(leader, index, "block")
+                            .getTransaction()
+                            .getBatchCount())
+                    .isEqualTo(index + 1);
+        }
+        double indexBytes = (double) store.getIndexByteCount() - startIndexBytes;
+        return new StoreCost(
+                (double) store.getRequestCount() - startRequestCount,
+                store.getByteCount() - indexBytes - startBytes,
+                indexBytes);
+    }
+
+    private List<ByteString> listHashes(ShardFixture.TestNode node, long version) {
+        List<ByteString> hashes = new ArrayList<>();
+        ListBlocks.Builder list =
+                ListBlocks.newBuilder().setTable(ShardFixture.TABLE).setVersion(version);
+        BlockPage page;
+        do {
+            page = node.execute(fixture.newRequest().setListBlocks(list)).getBlockPage();
+            for (BlockDescriptor block : page.getBlocksList()) {
+                hashes.add(block.getContentHash());
+                list.setAfterBlockId(block.getId());
+            }
+        } while (page.getHasMore());
+        return hashes;
+    }
+
+    private Request.Builder stageThousands(int batchCount) {
+        for (int index = 0; index < batchCount; index++) {
+            transaction.stageBatch(leader, index, createBlocks(1000 * index, 1000 * (index + 1)));
+        }
+        return transaction.newCommit(batchCount, createBlocks(0, 1000 * batchCount));
+    }
+
+    private static String[] createBlocks(int fromIndex, int toIndex) {
+        return IntStream.range(fromIndex, toIndex).mapToObj(Integer::toString).toArray(String[]::new);
+    }
+
+    private void assertMismatch(int batchCount, String... blocks) {
+        assertFailure(leader.execute(transaction.newCommit(batchCount, blocks)), FailureCode.JOURNAL_MISMATCH);
+        transaction.handle.setSequence(transaction.handle.getSequence() + 1);
+    }
+
+    private static void assertFailure(Response response, FailureCode code) {
+        assertThat(response.getFailure().getCode()).as("%s", response).isEqualTo(code);
+    }
+}
