@@ -43,16 +43,19 @@ public final class Authorizer {
                                 request.getOperationCase().name().toLowerCase(Locale.ROOT)));
     }
 
+    /** The switch has no default, so a new operation does not compile until it has a permission. */
     private static Permission getRequiredPermission(Request.OperationCase operation) {
         return switch (operation) {
             case GET_SNAPSHOT, LIST_TABLES, LIST_BLOCKS, READ_BLOCK, LIST_HISTORY, GET_OUTCOME -> Permission.READ;
             case LIST_DATABASES, GET_CLUSTER_STATUS, OPERATION_NOT_SET -> Permission.READ;
-            case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Permission.READ;
+            case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES, LIST_TAGS, WATCH, ESTIMATE_RELEASE ->
+                Permission.READ;
             case BEGIN_TRANSACTION, STAGE_BATCH, RENEW_TRANSACTION -> Permission.WRITE;
             case ROLLBACK_TRANSACTION, RESUME_TRANSACTION, ABORT_TRANSACTION -> Permission.WRITE;
-            case COMMIT, GET_LOG_POSITION, RESOLVE -> Permission.WRITE;
-            case CREATE_DATABASE, DROP_DATABASE -> Permission.ADMIN;
-            default -> Permission.NODE;
+            case COMMIT, GET_LOG_POSITION, RESOLVE, CREATE_TAG, RESTORE -> Permission.WRITE;
+            // Deleting a tag can expire its version, and a writer must not be able to destroy history.
+            case CREATE_DATABASE, DROP_DATABASE, DELETE_TAG, EXPIRE_VERSIONS -> Permission.ADMIN;
+            case PEER -> Permission.NODE;
         };
     }
 
