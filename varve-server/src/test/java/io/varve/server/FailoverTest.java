@@ -67,7 +67,7 @@ class FailoverTest {
         }
     }
 
-    private static void injectFault(VirtualCluster cluster, Fault fault) {
+    static void injectFault(VirtualCluster cluster, Fault fault) {
         switch (fault) {
             case TERMINATE -> cluster.terminateNode(0);
             case KILL -> cluster.getProcess(0).kill();

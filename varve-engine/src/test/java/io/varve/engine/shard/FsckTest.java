@@ -7,8 +7,6 @@ import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.store.ObjectFormat;
-import io.varve.storage.ByteRange;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +35,7 @@ class FsckTest {
 
         long missingBlockCount = 0;
         for (String key : fixture.listKeys("")) {
-            ByteString original = ByteString.copyFrom(
-                    fixture.store.get(key, ByteRange.all()).join().orElseThrow().bytes());
+            ByteString original = ByteString.copyFrom(fixture.readObject(key));
             fixture.store.delete(List.of(key)).join();
             FsckReport report = checkStore();
             assertDamage(report, FsckReport.Kind.MISSING, key);
@@ -48,18 +45,18 @@ class FsckTest {
             for (int offset = firstOffset; offset < original.size(); offset++) {
                 byte[] bytes = original.toByteArray();
                 bytes[offset] ^= 1;
-                replaceObject(key, bytes);
+                fixture.replaceObject(key, bytes);
                 assertDamage(checkStore(), FsckReport.Kind.CORRUPT, key);
             }
-            replaceObject(key, original.toByteArray());
+            fixture.replaceObject(key, original.toByteArray());
         }
         assertThat(missingBlockCount).isEqualTo(2);
     }
 
     @Test
     void separatesOrphansFromUploadsThatCanStillBeRegistered() {
-        replaceObject("shards/0/data/7/abc", new byte[10]);
-        replaceObject("shards/0/unknown", new byte[10]);
+        fixture.replaceObject("shards/0/data/7/abc", new byte[10]);
+        fixture.replaceObject("shards/0/unknown", new byte[10]);
 
         FsckReport report = checkStore();
 
@@ -95,11 +92,6 @@ class FsckTest {
         assertThat(report.findings())
                 .singleElement()
                 .matches(finding -> finding.kind() == kind && finding.key().equals(key));
-    }
-
-    private void replaceObject(String key, byte[] bytes) {
-        fixture.store.delete(List.of(key)).join();
-        fixture.store.putIfAbsent(key, ByteBuffer.wrap(bytes)).join();
     }
 
     private FsckReport checkStore() {

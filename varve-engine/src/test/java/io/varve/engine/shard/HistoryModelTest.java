@@ -36,7 +36,6 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.Restore;
 import io.varve.protocol.v1.TableChange;
-import io.varve.storage.ByteRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -257,12 +256,7 @@ class HistoryModelTest {
     private void verifyStoredBlocks(Set<ByteString> expectedBlocks) {
         List<ByteString> storedBlocks = new ArrayList<>();
         for (String key : Iterables.concat(fixture.listKeys("log/"), fixture.listKeys("data/"))) {
-            byte[] object = ByteString.copyFrom(fixture.store
-                            .get(key, ByteRange.all())
-                            .join()
-                            .orElseThrow()
-                            .bytes())
-                    .toByteArray();
+            byte[] object = fixture.readObject(key);
             writtenBlocks.stream()
                     .filter(block -> Bytes.indexOf(object, block.toByteArray()) >= 0)
                     .forEach(storedBlocks::add);

@@ -22,9 +22,11 @@ import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableChange;
+import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.memory.MemoryObjectStore;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +89,17 @@ final class ShardFixture {
         return store.list("shards/0/" + directory, null).join().entries().stream()
                 .map(ListPage.Entry::key)
                 .toList();
+    }
+
+    byte[] readObject(String key) {
+        return ByteString.copyFrom(
+                        store.get(key, ByteRange.all()).join().orElseThrow().bytes())
+                .toByteArray();
+    }
+
+    void replaceObject(String key, byte[] bytes) {
+        store.delete(List.of(key)).join();
+        store.putIfAbsent(key, ByteBuffer.wrap(bytes)).join();
     }
 
     /** One process. */

@@ -1,0 +1,88 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.ReadBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Restore;
+import io.varve.storage.ListPage;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReleaseTest {
+    private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
+    private final TestNode leader = fixture.startLeaderWithDatabase();
+
+    @Test
+    void restoresAndDropsLargeDatabaseInSmallSegments() {
+        for (int index = 0; index < 10; index++) {
+            leader.execute(fixture.newCommit(
+                    IntStream.range(0, 5000).mapToObj(Integer::toString).toArray(String[]::new)));
+        }
+        Request.Builder truncation = fixture.newCommit();
+        truncation.getCommitBuilder().getChangesBuilder(0).setTruncate(true);
+        leader.execute(truncation);
+        fixture.environment.runFor(Duration.ofMinutes(2));
+        long indexBytes = listSizes("index/", List.of()).sum();
+        List<String> oldSegments = fixture.listKeys("log/");
+
+        assertThat(leader.execute(fixture.newRequest()
+                                .setRestore(Restore.newBuilder().setVersion(10)))
+                        .hasReceipt())
+                .isTrue();
+        assertThat(listSizes("log/", oldSegments).sum()).isBetween(1L, 1000L);
+
+        leader.execute(fixture.newRequest().setDropDatabase(DropDatabase.getDefaultInstance()));
+        for (int second = 0; second < 180; second++) {
+            fixture.environment.runFor(Duration.ofSeconds(1));
+            assertThat(listSizes("log/", oldSegments)).allMatch(size -> size < 64 << 10);
+        }
+        assertThat(listSizes("", List.of()).sum()).isLessThan(indexBytes / 20);
+    }
+
+    @Test
+    void doesNotRepackCorruptObject() {
+        leader.execute(fixture.newCommit("retained", "expired"));
+        String key = "shards/0/"
+                + leader.execute(fixture.newRequest()
+                                .setReadBlock(ReadBlock.newBuilder()
+                                        .setTable(ShardFixture.TABLE)
+                                        .setVersion(1)
+                                        .setBlockId(1)))
+                        .getLocatedBlock()
+                        .getLocation()
+                        .getObject();
+        Request.Builder removal = fixture.newCommit();
+        removal.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(2);
+        leader.execute(removal);
+
+        flipFirstBit(key);
+        leader.execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(2)));
+        fixture.environment.runFor(Duration.ofMinutes(2));
+        assertThat(fixture.listKeys("log/")).contains(key);
+
+        flipFirstBit(key);
+        fixture.environment.runFor(Duration.ofMinutes(2));
+        assertThat(fixture.listKeys("log/")).doesNotContain(key);
+        assertThat(leader.readTable(2)).containsExactly("retained");
+    }
+
+    private void flipFirstBit(String key) {
+        byte[] bytes = fixture.readObject(key);
+        bytes[0] ^= 1;
+        fixture.replaceObject(key, bytes);
+    }
+
+    private LongStream listSizes(String directory, List<String> excludedKeys) {
+        return fixture.store.list("shards/0/" + directory, null).join().entries().stream()
+                .filter(entry -> !excludedKeys.contains(entry.key()))
+                .mapToLong(ListPage.Entry::size);
+    }
+}
