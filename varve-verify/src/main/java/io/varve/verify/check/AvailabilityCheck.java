@@ -58,8 +58,8 @@ final class AvailabilityCheck {
             context.reportViolation(NO_PROGRESS, "A call that began after the faults ended got no answer", call);
         } else if (isUncertain
                 && !call.hasError(FailureCode.CORRUPT_DATA)
-                && durationMillis < context.options.clientTimeoutMillis() * 0.9) {
-            // Corruption ends a call at once. The factor allows for a client whose clock runs fast.
+                && durationMillis < RunContext.allowForFastClock(context.options.clientTimeoutMillis())) {
+            // Only corruption ends a call at once.
             context.reportViolation(UNJUSTIFIED_UNCERTAIN, "The client stopped re-sending before its timeout", call);
         } else if (!isUncertain && context.options.ordinaryFailover()) {
             context.reportViolation(

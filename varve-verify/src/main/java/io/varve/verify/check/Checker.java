@@ -6,6 +6,7 @@ import io.varve.verify.history.CheckOptions;
 import io.varve.verify.history.History;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.RecordedCall;
+import io.varve.verify.history.StoreAudit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,8 +26,17 @@ public final class Checker {
             OutcomeCheck.checkOutcomes(database);
             RefusalCheck.checkRefusals(database);
             UncertaintyCheck.checkUncertainOutcomes(database);
+            TransactionCheck.checkTransactions(database);
             ReadCheck.checkReads(database);
             FinalReadCheck.checkFinalRead(database);
+        }
+        for (StoreAudit audit : history.getAudits()) {
+            audit.damagedObjects()
+                    .forEach(object -> context.reportViolation(
+                            Violation.Kind.MISSING_BLOCK, "A referenced object is damaged", object));
+            audit.leakedObjects()
+                    .forEach(object -> context.reportViolation(
+                            Violation.Kind.LEAKED_OBJECT, "An object was not reclaimed", object));
         }
         List<RecordedCall> mutations =
                 context.calls.stream().filter(call -> call.call().isMutation()).toList();

@@ -38,6 +38,8 @@ final class OutcomeCheck {
         for (RecordedCall call : database.calls()) {
             if (call.call() instanceof LookUp lookUp && call.result() instanceof LedgerState state) {
                 check.checkLookUp(call, lookUp, state);
+            } else if (call.call() instanceof ClientCall.TransactionCall step && call.hasError(ErrorClass.REJECTED)) {
+                check.checkFence(call, step.key());
             }
         }
     }
@@ -82,10 +84,8 @@ final class OutcomeCheck {
             if (log.writesBySavedId.get(sent.write.requestId()).size() < 2 || sent.version != null) {
                 context.reportViolation(WRONG_IDENTITY, "No other write holds the request id", call);
             }
-        } else if (call.findReceipt() != null
-                && sent.write instanceof CommitEdits commit
-                && !commit.key().isEmpty()) {
-            checkKeyContent(call, commit);
+        } else if (sent.write instanceof CommitEdits commit) {
+            checkReplayedContent(call, commit);
         }
     }
 
@@ -95,27 +95,28 @@ final class OutcomeCheck {
         if (version == null) {
             return;
         }
-        boolean hadEnded = version.writer != null
-                && version.writer.calls.stream()
-                        .allMatch(other -> context.isBefore(context.getEndNanos(other), call.invokeNanos()));
+        boolean hadEnded = version.writer != null && version.writer.hasEndedBefore(call, context);
         if (hadEnded || wasVisibleBefore(version, call)) {
             context.reportViolation(
                     REJECTED_BUT_APPLIED, "An earlier call committed a job that was reported as failed", call, version);
         }
     }
 
-    private void checkKeyContent(RecordedCall call, CommitEdits commit) {
-        ObservedVersion version = log.versionsByKey.get(commit.key());
+    private void checkReplayedContent(RecordedCall call, CommitEdits commit) {
+        Receipt receipt = call.findReceipt();
+        ObservedVersion version = receipt == null ? null : log.versions.get(receipt.version());
         if (version == null || version.writer == null || !(version.writer.write instanceof CommitEdits committed)) {
             return;
         }
         boolean isSameContent = committed.edits().equals(commit.edits());
         if (call.result() instanceof Receipt) {
             if (!isSameContent) {
-                context.reportViolation(WRONG_IDENTITY, "A key returned a commit with other content", call, version);
+                context.reportViolation(WRONG_IDENTITY, "A replay returned a commit with other content", call, version);
             }
-        } else if (isSameContent && !timeline.mayBeDropped(version.getNumber(), Long.MAX_VALUE, call.completeNanos())) {
-            context.reportViolation(WRONG_IDENTITY, "A key refused equal content", call, version);
+        } else if (isSameContent
+                && commit.key().equals(committed.key())
+                && !timeline.mayBeDropped(version.getNumber(), Long.MAX_VALUE, call.completeNanos())) {
+            context.reportViolation(WRONG_IDENTITY, "Equal content was not replayed", call, version);
         }
     }
 

@@ -68,6 +68,9 @@ final class RefusalCheck {
             case REQUEST_CANCELLED ->
                 !database.context()
                         .isBefore(endNanos, firstResolveNanos.getOrDefault(sent.write.requestId(), Long.MAX_VALUE));
+            // TransactionCheck judges these.
+            case TRANSACTION_CLOSED, TRANSACTION_FENCED ->
+                !sent.write.transactionId().isEmpty();
             default -> false;
         };
     }

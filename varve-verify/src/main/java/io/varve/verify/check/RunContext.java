@@ -14,6 +14,7 @@ import io.varve.verify.history.RecordedCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class RunContext {
     final List<Violation> violations = new ArrayList<>();
     private final Multiset<Violation.Kind> violationCounts = EnumMultiset.create(Violation.Kind.class);
     private final Map<String, Long> killNanosByProcess = new HashMap<>();
+    private final Set<String> undisturbedProcesses = new HashSet<>();
     private final long toleranceNanos;
     private final long healedNanos;
     private final long finalReadNanos;
@@ -45,6 +47,8 @@ final class RunContext {
         toleranceNanos = TimeUnit.MILLISECONDS.toNanos(options.clockToleranceMillis());
         healedNanos = findLastTime(history, Marker.Kind.HEALED);
         finalReadNanos = findLastTime(history, Marker.Kind.FINAL_READ);
+        history.getMarkers(Marker.Kind.PROCESS_UNDISTURBED)
+                .forEach(marker -> undisturbedProcesses.add(marker.detail()));
         history.getMarkers(Marker.Kind.PROCESS_KILLED)
                 .forEach(marker -> killNanosByProcess.put(marker.detail(), marker.timeNanos()));
     }
@@ -57,6 +61,15 @@ final class RunContext {
     /** Returns the time after which {@code call} sent nothing more. */
     long getEndNanos(RecordedCall call) {
         return Math.min(call.completeNanos(), killNanosByProcess.getOrDefault(call.process(), Long.MAX_VALUE));
+    }
+
+    /** Returns the least true duration that a process whose clock runs fast may measure as {@code duration}. */
+    static long allowForFastClock(long duration) {
+        return duration - duration / 10;
+    }
+
+    boolean isUndisturbed(String process) {
+        return undisturbedProcesses.contains(process);
     }
 
     boolean hasHealed() {

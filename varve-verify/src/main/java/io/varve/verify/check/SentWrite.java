@@ -32,7 +32,7 @@ final class SentWrite {
                 && !(write instanceof ClientCall.Drop && findOwnReceipt().isPresent());
     }
 
-    /** Returns a receipt that describes this write, and not possibly another call with the same key. */
+    /** Returns a receipt that describes this write, and not possibly another call with the same key or transaction. */
     Optional<CallResult.Receipt> findOwnReceipt() {
         return calls.stream()
                 .filter(this::hasOwnReceipt)
@@ -42,7 +42,13 @@ final class SentWrite {
 
     boolean hasOwnReceipt(RecordedCall call) {
         return call.result() instanceof CallResult.Receipt receipt
-                && (write.key().isEmpty() || !receipt.replayed());
+                && (!receipt.replayed()
+                        || (write.key().isEmpty() && write.transactionId().isEmpty()));
+    }
+
+    /** Whether every call of this write had returned, or its process had died, before {@code other} began. */
+    boolean hasEndedBefore(RecordedCall other, RunContext context) {
+        return calls.stream().allMatch(call -> context.isBefore(context.getEndNanos(call), other.invokeNanos()));
     }
 
     @Override

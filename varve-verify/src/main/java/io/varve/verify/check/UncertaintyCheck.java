@@ -22,12 +22,8 @@ final class UncertaintyCheck {
     private UncertaintyCheck(DatabaseHistory database) {
         context = database.context();
         for (RecordedCall call : database.calls()) {
-            if (call.call() instanceof ClientCall.Write write && !write.key().isEmpty()) {
-                fencingCallsByKey.put(write.key(), call);
-            } else if (call.call() instanceof ClientCall.LookUp lookUp
-                    && lookUp.resolve()
-                    && !lookUp.key().isEmpty()) {
-                fencingCallsByKey.put(lookUp.key(), call);
+            if (call.call().isMutation() && !call.call().key().isEmpty()) {
+                fencingCallsByKey.put(call.call().key(), call);
             }
         }
     }
@@ -46,9 +42,10 @@ final class UncertaintyCheck {
     }
 
     private boolean mayBeExpired(RecordedCall call) {
-        String savedId = call.call() instanceof ClientCall.Write write
-                ? write.requestId()
-                : call.call() instanceof ClientCall.LookUp lookUp ? lookUp.requestId() : "";
+        // A transaction's id is the request id of its begin.
+        String savedId = call.call().transactionId().isEmpty()
+                ? call.call().requestId()
+                : call.call().transactionId();
         long ageMillis = TimeUnit.NANOSECONDS.toMillis(call.completeNanos() - call.invokeNanos());
         if (!savedId.isEmpty()) {
             ageMillis += call.wallClockMillis() - RequestId.parse(savedId).getIssueTimeMillis();

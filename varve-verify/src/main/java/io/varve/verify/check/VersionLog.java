@@ -32,6 +32,7 @@ final class VersionLog {
     final NavigableMap<Long, ObservedVersion> versions = new TreeMap<>();
     final Map<String, ObservedVersion> versionsByKey = new HashMap<>();
     final Map<String, ObservedVersion> versionsByRequestId = new HashMap<>();
+    final Map<String, ObservedVersion> versionsByTransaction = new HashMap<>();
     private final RunContext context;
 
     VersionLog(RunContext context, List<RecordedCall> calls) {
@@ -77,14 +78,15 @@ final class VersionLog {
                         receipt.requestId(),
                         receipt.firstBlockId(),
                         receipt.addedBlockCount()));
-        if (call.call() instanceof ClientCall.LookUp lookUp) {
-            addIdentity(versionsByKey, lookUp.key(), version);
-        } else if (call.call() instanceof Write write && !call.hasError(FailureCode.REQUEST_ID_REUSED)) {
-            SentWrite sent = getSentWrite(write);
-            if (sent.hasOwnReceipt(call)) {
-                setWriter(version, sent);
-            }
-            addIdentity(versionsByKey, write.key(), version);
+        ClientCall arguments = call.call();
+        if (arguments instanceof Write write && getSentWrite(write).hasOwnReceipt(call)) {
+            setWriter(version, getSentWrite(write));
+        }
+        // With both a key and a transaction, the receipt may belong to either.
+        if (!call.hasError(FailureCode.REQUEST_ID_REUSED)
+                && (arguments.key().isEmpty() || arguments.transactionId().isEmpty())) {
+            addIdentity(versionsByKey, arguments.key(), version);
+            addIdentity(versionsByTransaction, arguments.transactionId(), version);
         }
     }
 
@@ -109,7 +111,6 @@ final class VersionLog {
             context.reportViolation(WRONG_IDENTITY, "A manifest has another key than its write", entry, sent);
         }
         setWriter(version, sent);
-        addIdentity(versionsByKey, entry.key(), version);
     }
 
     private ObservedVersion addFacts(Object source, ObservedVersion.Facts facts) {
@@ -140,6 +141,8 @@ final class VersionLog {
         if (!sent.write.requestId().isEmpty() && !sent.write.requestId().equals(version.facts.requestId())) {
             context.reportViolation(WRONG_IDENTITY, "A version has another request id than its write", version, sent);
         }
+        addIdentity(versionsByKey, sent.write.key(), version);
+        addIdentity(versionsByTransaction, sent.write.transactionId(), version);
         sent.version = version;
         version.writer = sent;
     }

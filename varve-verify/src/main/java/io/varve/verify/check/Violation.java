@@ -30,6 +30,12 @@ public record Violation(Kind kind, String message) {
         UNJUSTIFIED_REFUSAL,
         /** P4: a block of a retained version is unreadable or has other content. */
         MISSING_BLOCK,
+        /** P4: an abandoned transaction or an unreferenced object outlived the time for reclamation. */
+        LEAKED_OBJECT,
+        /** R13: reports of a transaction's state or owner fit no single order. */
+        TRANSACTION_ORDER,
+        /** A transaction expired inside an acknowledged lease, or while its owner was alive and connected. */
+        BROKEN_LEASE,
         /** A database shows another database's commit or block. */
         CROSS_TENANT,
         /** P3: an uncertain outcome without one of the documented causes, or too many of them. */

@@ -20,7 +20,7 @@ record FaultRunner(
         Consumer<String> progress,
         Random random) {
     private static final int MIN_FAULT_MILLIS = 300;
-    private static final int MAX_FAULT_MILLIS = 4000;
+    private static final int MAX_FAULT_MILLIS = 5000;
 
     /** Injects a fault and returns when it has ended. */
     interface FaultStep {
@@ -54,8 +54,9 @@ record FaultRunner(
         return selectFrom(cluster.getNodes());
     }
 
+    /** Spares the first worker, which shows that a live owner keeps its leases. */
     String selectWorker() {
-        return selectFrom(WorkerPool.NAMES);
+        return selectFrom(WorkerPool.NAMES.subList(1, WorkerPool.NAMES.size()));
     }
 
     <T> T selectFrom(List<T> values) {

@@ -9,11 +9,13 @@ import io.varve.cluster.LocalCluster;
 import io.varve.cluster.ServerProcess;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.simulator.LatencyProfile;
+import io.varve.storage.ObjectStore;
 import io.varve.verify.history.FinalRead;
 import io.varve.verify.history.History;
 import io.varve.verify.history.HistoryFile;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.Recorder;
+import io.varve.verify.history.StoreAuditor;
 import io.varve.verify.workload.Workload;
 import io.varve.verify.workload.WorkloadOptions;
 import java.nio.file.Path;
@@ -83,7 +85,7 @@ public final class FaultTestRun {
             workers.stopWorkers();
             cluster.getSimulatorControl().setProfile(LatencyProfile.NONE);
             cluster.waitUntilSettled();
-            readFinalState(client);
+            readFinalState(cluster, client);
             cluster.getNodes().forEach(node -> node.getProcess().checkAlive());
             return workers.getHistoryFiles();
         }
@@ -91,7 +93,7 @@ public final class FaultTestRun {
 
     /** Without cuts, processes connect directly, so that a killed node refuses connections as it does in production. */
     private boolean usesProxies() {
-        return options.scenario() != Scenario.FAILOVER;
+        return options.scenario().cutsLinks();
     }
 
     private List<String> getJvmOptions(String process) {
@@ -128,12 +130,16 @@ public final class FaultTestRun {
         }
     }
 
-    private void readFinalState(VarveClient client) {
+    private void readFinalState(LocalCluster cluster, VarveClient client) {
         WorkloadOptions workloadOptions = options.scenario().getWorkloadOptions(options.concurrency());
-        try (SystemEnvironment environment = new SystemEnvironment("harness", 1, 1)) {
+        try (SystemEnvironment environment = new SystemEnvironment("harness", 1, 1);
+                ObjectStore store = cluster.openStore()) {
             recorder.recordMarker(Marker.Kind.HEALED, "");
             new Workload(workloadOptions, client, environment, recorder, options.seed())
                     .commitToEachDatabase()
+                    .join();
+            new StoreAuditor(client, workloadOptions.getDatabaseNames(), store, environment, recorder)
+                    .auditReclamation()
                     .join();
             FinalRead.readDatabases(client, workloadOptions.getDatabaseNames(), recorder)
                     .join();

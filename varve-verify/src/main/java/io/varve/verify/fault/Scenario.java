@@ -23,7 +23,7 @@ public enum Scenario {
     /** Faults of nodes, workers, the network and the store overlap. */
     MIXED;
 
-    static final Duration LEASE = Duration.ofSeconds(1);
+    private static final Duration LEASE = Duration.ofMillis(1500);
 
     @Override
     public String toString() {
@@ -54,7 +54,7 @@ public enum Scenario {
                         List.of(
                                 ProcessFaults::pauseNode,
                                 ProcessFaults::pauseAllNodes,
-                                NetworkFaults::isolateNode,
+                                ProcessFaults::killNode,
                                 StoreFaults::failWrites),
                         List.of(ProcessFaults::pauseWorker));
             case STORE_FAULTS ->
@@ -78,11 +78,17 @@ public enum Scenario {
         };
     }
 
+    boolean cutsLinks() {
+        return this == LATE_RETRY || this == MIXED;
+    }
+
     WorkloadOptions getWorkloadOptions(int concurrency) {
         Mix mix = switch (this) {
             case FAILOVER -> Mix.COMMITS;
             case LATE_RETRY -> Mix.RETRIES;
-            case IMPORT_CRASH, LEASE_RACE, STORE_FAULTS, MIXED -> Mix.ALL;
+            case IMPORT_CRASH -> Mix.IMPORTS;
+            case LEASE_RACE -> Mix.LEASES;
+            case STORE_FAULTS, MIXED -> Mix.ALL;
         };
         return WorkloadOptions.DEFAULT
                 .withMix(mix)

@@ -81,6 +81,9 @@ final class WorkerPool {
         String recorderName = name + "." + number;
         Path historyFile = options.directory().resolve(recorderName + ".jsonl");
         historyFiles.add(historyFile);
+        if (number == 0 && !options.scenario().cutsLinks()) {
+            recorder.recordMarker(Marker.Kind.PROCESS_UNDISTURBED, recorderName);
+        }
         // The first endpoint takes a worker's uploads and block reads.
         List<String> endpoints = cluster.getNodes().stream()
                 .map(ServerProcess::getAddress)

@@ -2,6 +2,7 @@ package io.varve.verify.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.varve.client.Outcome;
+import io.varve.client.TransactionInfo;
 import io.varve.protocol.v1.FailureCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,22 @@ public sealed interface CallResult {
 
     /** The result of a lookup. {@code result} is the recorded receipt or refusal, if there is one. */
     record LedgerState(Outcome.State state, @Nullable CallResult result) implements CallResult {}
+
+    /** A success without a value. */
+    record Done() implements CallResult {}
+
+    /** A transaction as the cluster describes it. */
+    record TransactionState(
+            String id,
+            String owner,
+            TransactionInfo.State state,
+            long baseVersion,
+            long leaseMillis,
+            @Nullable Long committedVersion)
+            implements CallResult {}
+
+    /** The open transactions. */
+    record TransactionIds(List<String> ids) implements CallResult {}
 
     /** An opened snapshot. */
     record OpenedVersion(long version) implements CallResult {}

@@ -5,6 +5,7 @@ import io.varve.client.CommitResult;
 import io.varve.client.Outcome;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdReusedException;
+import io.varve.client.TransactionInfo;
 import io.varve.client.VarveException;
 import io.varve.client.VersionConflictException;
 import io.varve.client.VersionInfo;
@@ -40,6 +41,17 @@ public final class CallResults {
     public static CallResult convertVersions(List<VersionInfo> versions) {
         return new CallResult.VersionList(
                 versions.stream().map(CallResults::convertVersion).toList());
+    }
+
+    public static CallResult convertTransaction(TransactionInfo info) {
+        Long version = info.committedVersion().stream().boxed().findAny().orElse(null);
+        return new CallResult.TransactionState(
+                info.id(),
+                info.owner(),
+                info.state(),
+                info.baseVersion(),
+                info.lease().toMillis(),
+                version);
     }
 
     static CallResult convertException(Throwable wrapped) {

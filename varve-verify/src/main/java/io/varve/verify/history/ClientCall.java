@@ -10,20 +10,36 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ClientCall {
     @JsonIgnore
     default boolean isMutation() {
-        return this instanceof Write || (this instanceof LookUp lookUp && lookUp.resolve());
+        return this instanceof Write
+                || (this instanceof LookUp lookUp && lookUp.resolve())
+                || (this instanceof TransactionCall call
+                        && call.step() != TransactionStep.GET
+                        && call.step() != TransactionStep.DETACH);
+    }
+
+    /** The id that the caller saved, or empty if the client library generates one. */
+    default String requestId() {
+        return "";
+    }
+
+    /** The idempotency key that the call commits, looks up, or resolves before it reports a plain error. */
+    default String key() {
+        return "";
+    }
+
+    default String transactionId() {
+        return "";
+    }
+
+    /** The owner of the transaction that makes the call, or that a resume replaces. */
+    default String owner() {
+        return "";
     }
 
     /** A call that returns a receipt. Calls with equal labels in one database are re-sends of one request. */
     sealed interface Write extends ClientCall {
         /** The commit message, or the request id if there is none. A manifest thereby names its request. */
         String label();
-
-        /** The id that the caller saved, or empty if the client library generates one. */
-        String requestId();
-
-        default String key() {
-            return "";
-        }
     }
 
     /** Creates the database. */
@@ -42,13 +58,16 @@ public sealed interface ClientCall {
         }
     }
 
-    /** Commits {@code edits}, at most one for each table. */
+    /** Commits {@code edits}, at most one for each table. They include a transaction's staged blocks. */
     record CommitEdits(
             String label,
             String requestId,
             String key,
             List<TableEdit> edits,
-            @Nullable Precondition precondition) implements Write {}
+            @Nullable Precondition precondition,
+            String transactionId,
+            String owner)
+            implements Write {}
 
     /** A change to one table. Blocks are named by the first 64 bits of their content hashes. */
     record TableEdit(
@@ -59,6 +78,26 @@ public sealed interface ClientCall {
 
     /** Calls {@code resolve} or {@code getOutcome}. */
     record LookUp(boolean resolve, String requestId, String key) implements ClientCall {}
+
+    /** Any call on a transaction but its commit. A begin has no transaction id yet. */
+    record TransactionCall(TransactionStep step, String transactionId, String owner, String key)
+            implements ClientCall {}
+
+    /** The method that a {@link TransactionCall} invokes. */
+    enum TransactionStep {
+        BEGIN,
+        STAGE,
+        SAVEPOINT,
+        ROLLBACK,
+        RENEW,
+        RESUME,
+        ABORT,
+        DETACH,
+        GET
+    }
+
+    /** Lists the open transactions. */
+    record ListOpenTransactions() implements ClientCall {}
 
     /** Opens {@code version}, or the latest version. */
     record OpenSnapshot(@Nullable Long version) implements ClientCall {}

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** One line of a history. Times are nanoseconds on a clock that all recording processes share. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
-public sealed interface Event permits Event.Invoke, Event.Complete, Marker, CheckOptions {
+public sealed interface Event permits Event.Invoke, Event.Complete, Marker, StoreAudit, CheckOptions {
     /**
      * Recorded before the call sends anything.
      *

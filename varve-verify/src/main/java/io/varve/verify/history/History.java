@@ -15,6 +15,7 @@ public final class History implements HistorySink {
     private final List<RecordedCall> completedCalls = new ArrayList<>();
     private final Map<CallId, Event.Invoke> openCalls = new LinkedHashMap<>();
     private final List<Marker> markers = new ArrayList<>();
+    private final List<StoreAudit> audits = new ArrayList<>();
     private @Nullable CheckOptions options;
 
     private record CallId(String process, long id) {}
@@ -33,6 +34,8 @@ public final class History implements HistorySink {
             completedCalls.add(createCall(invoke, complete.timeNanos(), complete.result()));
         } else if (event instanceof Marker marker) {
             markers.add(marker);
+        } else if (event instanceof StoreAudit audit) {
+            audits.add(audit);
         } else {
             checkArgument(options == null || options.equals(event), "%s contradicts %s", event, options);
             options = (CheckOptions) event;
@@ -55,6 +58,10 @@ public final class History implements HistorySink {
                 .toList();
     }
 
+    public synchronized List<StoreAudit> getAudits() {
+        return List.copyOf(audits);
+    }
+
     /** Returns the recorded options, or the default. */
     public synchronized CheckOptions getOptions() {
         return options == null ? CheckOptions.DEFAULT : options;
@@ -65,6 +72,7 @@ public final class History implements HistorySink {
         try (HistoryFile output = HistoryFile.create(file)) {
             output.addEvent(getOptions());
             markers.forEach(output::addEvent);
+            audits.forEach(output::addEvent);
             for (RecordedCall call : getCalls()) {
                 output.addEvent(new Event.Invoke(
                         call.process(),

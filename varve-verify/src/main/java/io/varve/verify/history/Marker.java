@@ -8,6 +8,8 @@ public record Marker(long timeNanos, Kind kind, String detail) implements Event 
         FAULT,
         /** The recording process named by the detail has exited, so its open calls send nothing more. */
         PROCESS_KILLED,
+        /** The recording process named by the detail is never paused, killed or cut off, so it must keep its leases. */
+        PROCESS_UNDISTURBED,
         /** No leader can commit until {@link #WRITES_UNBLOCKED}. The database named by the detail must stay readable. */
         WRITES_BLOCKED,
         WRITES_UNBLOCKED,

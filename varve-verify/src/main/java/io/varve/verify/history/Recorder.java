@@ -50,6 +50,10 @@ public final class Recorder {
         sink.addEvent(new Marker(clockNanos.getAsLong(), kind, detail));
     }
 
+    void recordAudit(StoreAudit audit) {
+        sink.addEvent(audit);
+    }
+
     /** Records {@code call}, starts {@code action} and records its result. The future is empty after an exception. */
     public <T> CompletableFuture<Optional<T>> recordCall(
             String database,

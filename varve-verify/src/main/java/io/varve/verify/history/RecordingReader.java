@@ -3,6 +3,7 @@ package io.varve.verify.history;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
+import io.varve.client.TransactionInfo;
 import io.varve.client.VersionInfo;
 import io.varve.protocol.runtime.Futures;
 import java.util.Comparator;
@@ -50,6 +51,15 @@ public record RecordingReader(Database database, Recorder recorder) {
                 new ClientCall.ListVersions(minVersion, limit),
                 () -> database.listHistoryFrom(minVersion).limit(limit).toListAsync(),
                 CallResults::convertVersions);
+    }
+
+    public CompletableFuture<Optional<List<TransactionInfo>>> listTransactions() {
+        return recorder.recordCall(
+                database.getName(),
+                new ClientCall.ListOpenTransactions(),
+                database.listTransactions()::toListAsync,
+                transactions -> new CallResult.TransactionIds(
+                        transactions.stream().map(TransactionInfo::id).toList()));
     }
 
     /** The blocks of one table. */

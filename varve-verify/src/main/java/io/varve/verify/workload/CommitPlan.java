@@ -91,7 +91,13 @@ final class CommitPlan {
 
     ClientCall.CommitEdits toCall() {
         return new ClientCall.CommitEdits(
-                label, Objects.toString(requestId, ""), Objects.toString(key, ""), List.copyOf(edits), precondition);
+                label,
+                Objects.toString(requestId, ""),
+                Objects.toString(key, ""),
+                List.copyOf(edits),
+                precondition,
+                "",
+                "");
     }
 
     CommitBuilder copyTo(CommitBuilder builder) {

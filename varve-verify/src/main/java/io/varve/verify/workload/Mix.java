@@ -7,11 +7,17 @@ public enum Mix {
     /** Mostly appends, and nothing that the rules allow to be uncertain while a leader answers. */
     COMMITS,
     /** Mostly jobs, saved request ids and their re-sends. */
-    RETRIES;
+    RETRIES,
+    /** Mostly staged transactions. */
+    IMPORTS,
+    /** Mostly transactions that are held for about as long as their lease. */
+    LEASES;
 
     int getWeight(Action action) {
         return switch (this) {
             case ALL -> getBaseWeight(action);
+            case IMPORTS -> action == Action.IMPORT ? 100 : getBaseWeight(action);
+            case LEASES -> action == Action.LEASE_RACE ? 100 : getBaseWeight(action);
             case COMMITS ->
                 switch (action) {
                     case APPEND -> 800;
@@ -29,9 +35,10 @@ public enum Mix {
 
     private static int getBaseWeight(Action action) {
         return switch (action) {
-            case UPLOAD, RECREATE -> 2;
+            case LEASE_RACE -> 1;
+            case UPLOAD, RECREATE, TAKE_OVER -> 2;
             case CLEAR_TABLE, READ_HISTORY -> 3;
-            case REPLACE_BLOCKS, JOB, READ_LATEST, READ_OLD -> 5;
+            case REPLACE_BLOCKS, JOB, IMPORT, READ_LATEST, READ_OLD -> 5;
             case APPEND, CONDITIONAL_COMMIT, CONTESTED_JOB, SAVED_REQUEST, SHARED_REQUEST, RESEND, READ_VERSION -> 10;
         };
     }

@@ -1,7 +1,6 @@
 package io.varve.verify.workload;
 
 import io.varve.protocol.RequestId;
-import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -12,7 +11,6 @@ import java.util.random.RandomGenerator;
  */
 final class RetryActions {
     private static final long SLOT_MILLIS = 250;
-    private static final Duration MAX_RACE_DELAY = Duration.ofMillis(30);
 
     private RetryActions() {}
 
@@ -64,9 +62,7 @@ final class RetryActions {
         if (tenant.random.nextInt(3) > 0) {
             return tenant.sendCommit(plan);
         }
-        return CompletableFuture.allOf(
-                worker.delayRandomly(MAX_RACE_DELAY).thenCompose(unused -> tenant.sendCommit(plan)),
-                worker.delayRandomly(MAX_RACE_DELAY).thenCompose(unused -> sendOrLookUp(tenant, plan)));
+        return worker.runRace(() -> tenant.sendCommit(plan), () -> sendOrLookUp(tenant, plan));
     }
 
     private static CompletableFuture<?> sendOrLookUp(Tenant tenant, CommitPlan plan) {
@@ -76,7 +72,7 @@ final class RetryActions {
     }
 
     /** Returns the current slot or a recent one, and sometimes any up to the maximum age. */
-    private static long selectSlot(Tenant tenant) {
+    static long selectSlot(Tenant tenant) {
         long maxAgeMillis = tenant.random.nextInt(4) == 0
                 ? tenant.worker.options.maxResendAge().toMillis()
                 : SLOT_MILLIS;

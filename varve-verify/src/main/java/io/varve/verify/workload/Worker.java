@@ -15,6 +15,8 @@ import java.util.random.RandomGenerator;
 
 /** The state that the actions of one {@link Workload} share. Only its event loop uses it. */
 final class Worker {
+    static final Duration MAX_RACE_DELAY = Duration.ofMillis(50);
+
     final WorkloadOptions options;
     final VarveClient client;
     final Environment environment;
@@ -48,6 +50,13 @@ final class Worker {
         CompletableFuture<Void> timer = new CompletableFuture<>();
         loop.schedule(random.nextLong(maxDelay.toNanos() + 1), () -> timer.complete(null));
         return timer;
+    }
+
+    /** Starts both actions in random order, up to about one store write apart. */
+    CompletableFuture<Void> runRace(Supplier<CompletableFuture<?>> first, Supplier<CompletableFuture<?>> second) {
+        return CompletableFuture.allOf(
+                delayRandomly(MAX_RACE_DELAY).thenCompose(unused -> first.get()),
+                delayRandomly(MAX_RACE_DELAY).thenCompose(unused -> second.get()));
     }
 
     void saveRequest(Supplier<CompletableFuture<?>> resend) {

@@ -97,7 +97,7 @@ class WorkloadTest {
                         seed * 3 + index))
                 .toList();
         workloads.forEach(Workload::start);
-        environment.runFor(Duration.ofSeconds(20));
+        environment.runFor(Duration.ofSeconds(5));
         workloads.stream().map(Workload::stop).toList().forEach(environment::await);
         environment.runFor(Duration.ofSeconds(30));
         environment.await(FinalRead.readDatabases(

@@ -1,0 +1,192 @@
+package io.varve.verify.workload;
+
+import io.varve.client.CommitBuilder;
+import io.varve.client.CommitResult;
+import io.varve.client.Savepoint;
+import io.varve.client.Transaction;
+import io.varve.client.TransactionInfo;
+import io.varve.client.TransactionOptions;
+import io.varve.verify.history.CallResult;
+import io.varve.verify.history.CallResults;
+import io.varve.verify.history.ClientCall;
+import io.varve.verify.history.ClientCall.TransactionCall;
+import io.varve.verify.history.ClientCall.TransactionStep;
+import io.varve.verify.history.ContentDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's recorded calls on a transaction. Block i is a function of the exact lease duration, which any worker can
+ * list, so a worker that resumes a dead owner's transaction knows what the commit must contain.
+ */
+final class StagedImport {
+    final Tenant tenant;
+    final Duration lease;
+    private final Transaction transaction;
+    private final String key;
+    private int blockCount;
+
+    private StagedImport(Tenant tenant, Transaction transaction, Duration lease, String key) {
+        this.tenant = tenant;
+        this.transaction = transaction;
+        this.lease = lease;
+        this.key = key;
+    }
+
+    /** {@code key} may be empty. */
+    static CompletableFuture<Optional<StagedImport>> beginImport(Tenant tenant, Duration lease, String key) {
+        return openImport(
+                tenant,
+                new TransactionCall(TransactionStep.BEGIN, "", "", key),
+                lease,
+                tenant.database::beginTransactionAsync);
+    }
+
+    static CompletableFuture<Optional<StagedImport>> resumeImport(
+            Tenant tenant, String id, String owner, Duration lease, String key) {
+        return openImport(
+                tenant,
+                new TransactionCall(TransactionStep.RESUME, id, owner, key),
+                lease,
+                options -> tenant.database.resumeTransactionAsync(id, owner, options));
+    }
+
+    /** Gets or aborts a transaction without owning it. */
+    static CompletableFuture<?> callAsOperator(Tenant tenant, String id, boolean abort) {
+        return tenant.recordCall(
+                new TransactionCall(abort ? TransactionStep.ABORT : TransactionStep.GET, id, "", ""),
+                () -> abort ? tenant.database.abortTransactionAsync(id) : tenant.database.getTransactionAsync(id),
+                CallResults::convertTransaction);
+    }
+
+    String getId() {
+        return transaction.getId();
+    }
+
+    CompletableFuture<Optional<StagedImport>> replaceOwner() {
+        return resumeImport(tenant, getId(), transaction.getOwner(), lease, key);
+    }
+
+    /** Sends the blocks up to {@code targetCount} in random batches, and does not wait until they are durable. */
+    CompletableFuture<?> stageBlocks(int targetCount) {
+        return recordStep(
+                TransactionStep.STAGE,
+                key,
+                () -> {
+                    List<CompletableFuture<Void>> calls = new ArrayList<>();
+                    for (; blockCount < targetCount; blockCount++) {
+                        calls.add(transaction.stageBlockAsync(getTable(blockCount), generateBlock(blockCount)));
+                        if (tenant.random.nextBoolean()) {
+                            calls.add(transaction.endBatchAsync());
+                        }
+                    }
+                    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+                },
+                unused -> new CallResult.Done());
+    }
+
+    CompletableFuture<Optional<Savepoint>> createSavepoint() {
+        return recordStep(
+                TransactionStep.SAVEPOINT, key, transaction::createSavepointAsync, unused -> new CallResult.Done());
+    }
+
+    /** Continues after the blocks that a resume kept. */
+    void continueAfter(Savepoint savepoint) {
+        blockCount = savepoint.getBlockCount();
+    }
+
+    CompletableFuture<?> rollBackTo(Savepoint savepoint) {
+        continueAfter(savepoint);
+        return recordStep(
+                TransactionStep.ROLLBACK,
+                "",
+                () -> transaction.rollbackToAsync(savepoint),
+                unused -> new CallResult.Done());
+    }
+
+    CompletableFuture<?> renewLease() {
+        return recordStep(TransactionStep.RENEW, "", transaction::renewAsync, CallResults::convertTransaction);
+    }
+
+    CompletableFuture<?> abortImport() {
+        return recordStep(TransactionStep.ABORT, "", transaction::abortAsync, CallResults::convertTransaction);
+    }
+
+    /** Stops renewing, as if the owner had died. */
+    CompletableFuture<?> detachOwner() {
+        return recordStep(
+                TransactionStep.DETACH,
+                "",
+                () -> CompletableFuture.allOf().thenRun(transaction::detach),
+                unused -> new CallResult.Done());
+    }
+
+    /** Commits the staged blocks, with a precondition if {@code expectedVersion} is not null. */
+    CompletableFuture<Optional<CommitResult>> commitImport(@Nullable Long expectedVersion) {
+        Map<String, List<Long>> hashesByTable = new LinkedHashMap<>();
+        for (int index = 0; index < blockCount; index++) {
+            hashesByTable
+                    .computeIfAbsent(getTable(index), table -> new ArrayList<>())
+                    .add(ContentDigest.hashContent(generateBlock(index)));
+        }
+        List<ClientCall.TableEdit> edits = hashesByTable.entrySet().stream()
+                .map(entry -> new ClientCall.TableEdit(entry.getKey(), entry.getValue(), List.of(), false, false))
+                .toList();
+        String label = tenant.worker.generateLabel();
+        CommitBuilder builder = transaction.newCommit().message(label);
+        ClientCall.Precondition precondition = null;
+        if (expectedVersion != null) {
+            builder.expectVersion(expectedVersion);
+            precondition = new ClientCall.Precondition(expectedVersion, List.of());
+        }
+        return tenant.sendWrite(
+                new ClientCall.CommitEdits(label, "", key, edits, precondition, getId(), transaction.getOwner()),
+                builder::commitAsync);
+    }
+
+    private static CompletableFuture<Optional<StagedImport>> openImport(
+            Tenant tenant,
+            TransactionCall call,
+            Duration lease,
+            Function<TransactionOptions, CompletableFuture<Transaction>> opener) {
+        TransactionOptions options = TransactionOptions.DEFAULT.withLease(lease);
+        return tenant.recordCall(
+                        call,
+                        () -> opener.apply(call.key().isEmpty() ? options : options.withIdempotencyKey(call.key())),
+                        opened -> new CallResult.TransactionState(
+                                opened.getId(),
+                                opened.getOwner(),
+                                TransactionInfo.State.OPEN,
+                                opened.getBaseVersion(),
+                                lease.toMillis(),
+                                null))
+                .thenApply(result -> result.map(opened -> new StagedImport(tenant, opened, lease, call.key())));
+    }
+
+    private <T> CompletableFuture<Optional<T>> recordStep(
+            TransactionStep step,
+            String resolvedKey,
+            Supplier<CompletableFuture<T>> action,
+            Function<T, CallResult> converter) {
+        return tenant.recordCall(
+                new TransactionCall(step, getId(), transaction.getOwner(), resolvedKey), action, converter);
+    }
+
+    private static String getTable(int blockIndex) {
+        return CommitPlan.TABLES.get(blockIndex / 2 % CommitPlan.TABLES.size());
+    }
+
+    private byte[] generateBlock(int blockIndex) {
+        return CommitPlan.generateContent(
+                new SplittableRandom((lease.toMillis() << 40) + ((long) tenant.index << 20) + blockIndex));
+    }
+}

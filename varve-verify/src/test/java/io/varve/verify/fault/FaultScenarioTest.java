@@ -1,0 +1,35 @@
+package io.varve.verify.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.simulator.LatencyProfile;
+import io.varve.verify.check.CheckReport;
+import io.varve.verify.check.Checker;
+import io.varve.verify.history.History;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FaultScenarioTest {
+    @ParameterizedTest
+    @EnumSource(Scenario.class)
+    void keepsPromises(Scenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        FaultTestOptions options =
+                new FaultTestOptions(scenario, Duration.ofSeconds(4), 1, 4, LatencyProfile.EXPRESS, directory);
+
+        History history = FaultTestRun.recordHistory(options, message -> {});
+        history.writeTo(directory.resolve("history.jsonl"));
+        CheckReport report = Checker.checkHistory(history, history.getOptions());
+
+        assertThat(report.violations())
+                .as("Violations of the history in %s", directory)
+                .isEmpty();
+        assertThat(report.faultCount())
+                .isGreaterThanOrEqualTo(scenario.getFaultGroups().size());
+        assertThat(history.getCalls())
+                .anyMatch(call -> call.process().startsWith("worker") && call.findReceipt() != null);
+    }
+}
