@@ -27,6 +27,7 @@ public final class Checker {
             RefusalCheck.checkRefusals(database);
             UncertaintyCheck.checkUncertainOutcomes(database);
             TransactionCheck.checkTransactions(database);
+            TagCheck.checkTags(database);
             ReadCheck.checkReads(database);
             FinalReadCheck.checkFinalRead(database);
         }

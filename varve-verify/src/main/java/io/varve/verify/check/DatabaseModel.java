@@ -22,9 +22,11 @@ import java.util.TreeSet;
 final class DatabaseModel {
     private final RunContext context;
     private final Map<String, TableModel> tables = new TreeMap<>();
-    private final NavigableSet<Long> createVersions = new TreeSet<>();
+    // Creates and restores, which count as a change of every table.
+    private final NavigableSet<Long> resetVersions = new TreeSet<>();
     private final BitSet knownVersions = new BitSet();
     private final long[] digests;
+    private long createVersion;
 
     DatabaseModel(RunContext context, VersionLog log, long maxVersion) {
         this.context = context;
@@ -58,8 +60,8 @@ final class DatabaseModel {
         if (precondition == null || precondition.tables().isEmpty()) {
             return isConflicting(commit, version);
         }
-        Long nextCreate = createVersions.higher(precondition.version());
-        boolean isOutsideHistory = precondition.version() > version || (nextCreate != null && nextCreate <= version);
+        Long nextReset = resetVersions.higher(precondition.version());
+        boolean isOutsideHistory = precondition.version() > version || (nextReset != null && nextReset <= version);
         return !isKnown(version) || isOutsideHistory || isConflicting(commit, version);
     }
 
@@ -96,7 +98,16 @@ final class DatabaseModel {
             applyEdits(version, commit.edits());
             return isKnown(number - 1);
         }
-        createVersions.add(number);
+        resetVersions.add(number);
+        if (write instanceof ClientCall.RestoreVersion restore) {
+            if (restore.version() < createVersion || restore.version() >= number) {
+                context.reportViolation(
+                        STALE_PRECONDITION, "A restore names a version that the database lacks", version);
+            }
+            tables.values().forEach(table -> table.restoreContent(number, restore.version()));
+            return isKnown(restore.version());
+        }
+        createVersion = number;
         for (TableModel table : tables.values()) {
             if (table.existsAt(number)) {
                 table.removeAllBlocks(number);

@@ -15,17 +15,22 @@ import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.ClientCall.FetchBlock;
 import io.varve.verify.history.ClientCall.ListVersions;
 import io.varve.verify.history.RecordedCall;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Checks that reads are current (P1), whole and ordered (P2), and find their blocks (P4). */
 final class ReadCheck {
     private final RunContext context;
     private final Timeline timeline;
+    private final Retention retention;
     private final DatabaseModel model;
 
     private ReadCheck(DatabaseHistory database) {
         context = database.context();
         timeline = database.timeline();
+        retention = database.retention();
         model = database.model();
     }
 
@@ -56,6 +61,8 @@ final class ReadCheck {
             checkBlock(call, fetch);
         } else if (call.call() instanceof ListVersions list) {
             checkVersionList(call, list);
+        } else if (call.call() instanceof ClientCall.PollFeed poll) {
+            checkPoll(call, poll.afterVersion());
         }
     }
 
@@ -73,11 +80,12 @@ final class ReadCheck {
 
     /** Returns whether {@code call} was told that {@code version} does not exist, and checks that claim. */
     private boolean isVersionAbsent(RecordedCall call, long version) {
-        if (!call.hasError(FailureCode.DATABASE_NOT_FOUND) && !call.hasError(FailureCode.VERSION_NOT_FOUND)) {
+        if (!call.hasError(FailureCode.DATABASE_NOT_FOUND)
+                && !call.hasError(FailureCode.VERSION_NOT_FOUND)
+                && !call.hasError(FailureCode.VERSION_EXPIRED)) {
             return false;
         }
-        if (version <= timeline.observed.getValueBefore(call.invokeNanos())
-                && !timeline.mayBeRemoved(version, call.completeNanos())) {
+        if (!retention.mayBeAbsent(version, call.invokeNanos(), call.completeNanos())) {
             reportMissedVersion(call, version, version);
         }
         return true;
@@ -118,6 +126,19 @@ final class ReadCheck {
         }
     }
 
+    private void checkPoll(RecordedCall call, long afterVersion) {
+        List<VersionEntry> versions =
+                call.result() instanceof CallResult.VersionList list ? list.versions() : List.of();
+        if (IntStream.range(0, versions.size())
+                .anyMatch(index -> versions.get(index).version() != afterVersion + 1 + index)) {
+            context.reportViolation(VERSION_ORDER, "A change feed has a gap or a repeat", call);
+        } else if (versions.isEmpty()
+                && !retention.mayBeAbsent(afterVersion + 1, call.invokeNanos(), call.completeNanos())
+                && !timeline.mayBeDropped(afterVersion, afterVersion, call.completeNanos())) {
+            reportMissedVersion(call, afterVersion + 1, afterVersion + 1);
+        }
+    }
+
     private void checkVersionList(RecordedCall call, ListVersions query) {
         if (!(call.result() instanceof CallResult.VersionList list)) {
             checkLatest(call, -1);
@@ -125,8 +146,8 @@ final class ReadCheck {
         }
         long nextVersion = query.minVersion();
         for (VersionEntry entry : list.versions()) {
-            boolean isSkipping =
-                    entry.version() > nextVersion && !timeline.mayBeRemoved(entry.version() - 1, call.completeNanos());
+            boolean isSkipping = LongStream.range(nextVersion, entry.version())
+                    .anyMatch(version -> !retention.mayBeRemoved(version, call.completeNanos()));
             if (entry.version() < nextVersion || isSkipping) {
                 context.reportViolation(
                         isSkipping && context.isFinalRead(call) ? LOST_COMMIT : VERSION_ORDER,

@@ -65,6 +65,9 @@ final class RefusalCheck {
                 sent.write instanceof CommitEdits commit
                         && LongStream.rangeClosed(minVersion, maxVersion)
                                 .anyMatch(version -> !model.isKnown(version) || model.lacksTarget(commit, version));
+            case VERSION_NOT_FOUND, VERSION_EXPIRED ->
+                sent.write instanceof ClientCall.RestoreVersion restore
+                        && database.retention().mayBeAbsent(restore.version(), sent.getFirstInvokeNanos(), endNanos);
             case REQUEST_CANCELLED ->
                 !database.context()
                         .isBefore(endNanos, firstResolveNanos.getOrDefault(sent.write.requestId(), Long.MAX_VALUE));

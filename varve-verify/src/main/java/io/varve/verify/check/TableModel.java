@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The blocks of one table name in every version. */
 final class TableModel {
@@ -20,9 +21,12 @@ final class TableModel {
     private static final class BlockLifetime {
         final long hash;
         final long addedVersion;
+        // A restore gives a removed block another lifetime.
+        final @Nullable BlockLifetime previous;
         long removedVersion = Long.MAX_VALUE;
 
-        BlockLifetime(long hash, long addedVersion) {
+        BlockLifetime(long hash, long addedVersion, @Nullable BlockLifetime previous) {
+            this.previous = previous;
             this.hash = hash;
             this.addedVersion = addedVersion;
         }
@@ -55,6 +59,9 @@ final class TableModel {
     /** Returns the content hash of a block, if {@code version} has the block. */
     OptionalLong findHash(long version, long blockId) {
         BlockLifetime block = blocks.get(blockId);
+        while (block != null && block.addedVersion > version) {
+            block = block.previous;
+        }
         return block != null && block.isLiveAt(version) ? OptionalLong.of(block.hash) : OptionalLong.empty();
     }
 
@@ -64,7 +71,7 @@ final class TableModel {
 
     /** Returns false if {@code blockId} was used before. */
     boolean addBlock(long version, long blockId, long hash) {
-        BlockLifetime block = new BlockLifetime(hash, version);
+        BlockLifetime block = new BlockLifetime(hash, version, blocks.get(blockId));
         liveBlocks.put(blockId, block);
         blockDigest += ContentDigest.hashBlock(name, blockId, hash);
         return blocks.put(blockId, block) == null;
@@ -75,6 +82,22 @@ final class TableModel {
         if (block != null) {
             block.removedVersion = version;
             blockDigest -= ContentDigest.hashBlock(name, blockId, block.hash);
+        }
+    }
+
+    /** Gives {@code version} the content of {@code sourceVersion}. */
+    void restoreContent(long version, long sourceVersion) {
+        long previousDigest = getDigest();
+        for (long blockId : List.copyOf(blocks.keySet())) {
+            OptionalLong hash = findHash(sourceVersion, blockId);
+            if (hash.isEmpty()) {
+                removeBlock(version, blockId);
+            } else if (!liveBlocks.containsKey(blockId)) {
+                addBlock(version, blockId, hash.getAsLong());
+            }
+        }
+        if (getDigest() != previousDigest || existsAt(sourceVersion) != existsAt(version)) {
+            recordChange(version, existsAt(sourceVersion));
         }
     }
 

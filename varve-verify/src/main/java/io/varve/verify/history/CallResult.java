@@ -39,6 +39,9 @@ public sealed interface CallResult {
     /** The open transactions. */
     record TransactionIds(List<String> ids) implements CallResult {}
 
+    /** The version below which untagged versions have expired. */
+    record Horizon(long version) implements CallResult {}
+
     /** An opened snapshot. */
     record OpenedVersion(long version) implements CallResult {}
 

@@ -11,6 +11,8 @@ public sealed interface ClientCall {
     @JsonIgnore
     default boolean isMutation() {
         return this instanceof Write
+                || this instanceof Expire
+                || (this instanceof TagCall tag && tag.step() != TagStep.OPEN)
                 || (this instanceof LookUp lookUp && lookUp.resolve())
                 || (this instanceof TransactionCall call
                         && call.step() != TransactionStep.GET
@@ -68,6 +70,25 @@ public sealed interface ClientCall {
             String transactionId,
             String owner)
             implements Write {}
+
+    /** Commits the content of {@code version} again. */
+    record RestoreVersion(String label, String requestId, long version) implements Write {}
+
+    /** A call on the tag that was meant to name {@code version}. */
+    record TagCall(TagStep step, String tag, long version) implements ClientCall {}
+
+    /** The method that a {@link TagCall} invokes. */
+    enum TagStep {
+        CREATE,
+        OPEN,
+        DELETE
+    }
+
+    /** Expires the versions below {@code beforeVersion}. */
+    record Expire(long beforeVersion) implements ClientCall {}
+
+    /** Polls a change feed that has delivered the versions up to {@code afterVersion}. */
+    record PollFeed(long afterVersion) implements ClientCall {}
 
     /** A change to one table. Blocks are named by the first 64 bits of their content hashes. */
     record TableEdit(

@@ -6,7 +6,9 @@ import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionInfo;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Records the state that a run left behind: every retained manifest and the content of every block in them. */
@@ -32,14 +34,17 @@ public final class FinalRead {
     }
 
     private static CompletableFuture<Void> readBlocks(RecordingReader reader, List<VersionInfo> versions) {
+        Set<Long> retained = versions.stream().map(VersionInfo::version).collect(Collectors.toSet());
         return AsyncLoop.forEach(
                 versions,
                 VERSION_CONCURRENCY,
                 info -> continueIfPresent(
                         reader.openSnapshot(info.version()),
-                        snapshot -> info.version() == versions.get(0).version()
-                                ? readAllBlocks(reader, snapshot)
-                                : readAddedBlocks(reader, snapshot, info)));
+                        snapshot -> retained.contains(info.version() - 1)
+                                        && retained.contains(
+                                                info.restoredVersion().orElse(info.version()))
+                                ? readAddedBlocks(reader, snapshot, info)
+                                : readAllBlocks(reader, snapshot)));
     }
 
     private static CompletableFuture<Void> readAllBlocks(RecordingReader reader, Snapshot snapshot) {

@@ -25,6 +25,9 @@ final class Tenant {
     final Database database;
     final RecordingReader reader;
     final int index;
+    /** The highest expiry horizon that this worker has seen. */
+    long knownHorizon;
+
     private long knownVersion = -1;
 
     Tenant(Worker worker, int index, String name) {
@@ -64,7 +67,7 @@ final class Tenant {
 
     CompletableFuture<?> dropDatabase(RequestId id) {
         return sendWrite(
-                new ClientCall.Drop(id.toString()), () -> worker.client.dropDatabaseAsync(database.getName(), id));
+                new ClientCall.Drop(id.toString()), () -> worker.client.forceDropDatabaseAsync(database.getName(), id));
     }
 
     /** Sends {@code plan}, and resolves half of the uncertain outcomes. The others may still take effect. */

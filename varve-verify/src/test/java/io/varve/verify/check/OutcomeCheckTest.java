@@ -83,7 +83,7 @@ class OutcomeCheckTest {
             history.addCall(new Drop(getId("drop")), new Receipt(version, 0, getId("drop"), false, 0, 0));
             history.addCreate(version + 1);
         }
-        assertThat(history.findViolations()).containsExactly(DOUBLE_APPLY);
+        assertThat(history.findViolations()).containsExactly(LOST_COMMIT, DOUBLE_APPLY);
     }
 
     @Test

@@ -86,8 +86,11 @@ class WorkloadTest {
         VarveClient client =
                 VarveClient.builder().handler(node).environment(environment).build();
         History history = new History();
-        WorkloadOptions options =
-                WorkloadOptions.DEFAULT.withMix(mix).withLargeBlockBytes(10_000).withConcurrency(4);
+        WorkloadOptions options = WorkloadOptions.DEFAULT
+                .withMix(mix)
+                .withLargeBlockBytes(10_000)
+                .withLease(Duration.ofSeconds(1))
+                .withConcurrency(mix == Mix.LEASES ? 32 : 4);
         List<Workload> workloads = IntStream.range(0, 3)
                 .mapToObj(index -> new Workload(
                         options,
