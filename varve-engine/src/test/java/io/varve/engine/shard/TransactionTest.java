@@ -3,6 +3,8 @@ package io.varve.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.VirtualEnvironment;
@@ -167,6 +169,29 @@ class TransactionTest {
                 .isEqualTo(Stream.of(createBlocks(0, 30_000))
                         .map(block -> BlockCodec.hashContent(block.getBytes(StandardCharsets.UTF_8)))
                         .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropDuringLargeCommitFreesEveryBlockOnce(boolean isCreatedAgain) {
+        leader.execute(fixture.newCommit("first"));
+        CompletableFuture<Response> large =
+                leader.shard.executeAsLeader(stageThousands(30).build());
+        environment.runFor(Duration.ofMillis(50));
+        leader.shard.executeAsLeader(fixture.newRequest()
+                .setDropDatabase(DropDatabase.newBuilder().setForce(true))
+                .build());
+        if (isCreatedAgain) {
+            leader.execute(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        }
+        assertFailure(environment.await(large), FailureCode.TRANSACTION_CLOSED);
+
+        environment.runFor(Duration.ofMinutes(4));
+
+        FsckReport report = environment.await(Fsck.checkStore(fixture.store, environment));
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.blockCount()).isZero();
+        assertThat(fixture.listKeys("data/")).isEmpty();
     }
 
     private record StoreCost(double requestCount, double logAndDataBytes, double indexBytes) {}
