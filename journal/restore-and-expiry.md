@@ -50,3 +50,16 @@ blocks took it from 4.0 MB to 5.1 MB. A family is now merged whole once an eight
 
 A snapshot's objects can be reclaimed while it is checked. A leader deletes only after the cause is durable, so a
 failed read is damage exactly if a state read afterwards still has the reference. No lock or age threshold is needed.
+
+The first version read each block alone, and waited for each batch of 128. Neighbouring blocks now share a read,
+and 64 reads a shard stay in flight. For 16,094 blocks of 4 KiB on 4 shards with the `s3` profile, alternating runs
+took 15.6, 14.8 and 13.9 s before, and 8.4, 6.2 and 7.0 s after, including JVM start, at a load average near 100.
+
+## Checks
+
+On three node processes with default timers, dropping 7 of 13 databases that shared segments took the store from
+138 MB in 6,575 objects to 77 MB in 1,979 within 75 s. The remaining blocks have 66 MB. `fsck` ran throughout and
+found nothing.
+
+Of eight faults inserted into this code, `HistoryModelTest` detects seven with its default seeds. The eighth removes
+the wait for the open segment, without which a step fails with no effect and is retried.

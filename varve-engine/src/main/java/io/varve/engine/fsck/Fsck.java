@@ -7,9 +7,7 @@ import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ObjectStore;
-import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Checks every reference and checksum in a store. It only reads, needs no node, and may run while nodes write. */
@@ -34,14 +32,11 @@ public final class Fsck {
     private static CompletableFuture<FsckReport> checkShards(StoreClient store, int shardCount) {
         ReportBuilder report = new ReportBuilder();
         IndexCache cache = new IndexCache(INDEX_CACHE_BYTES, store.getEnvironment());
-        PrimitiveIterator.OfInt shards = IntStream.range(0, shardCount).iterator();
-        Supplier<CompletableFuture<Boolean>> checkNextShard = () -> shards.hasNext()
-                ? checkShard(new ShardScanner(new ShardLog(store, shards.nextInt()), cache), report)
-                        .thenApply(ignored -> true)
-                : CompletableFuture.completedFuture(false);
-        return Futures.collectResults(IntStream.range(0, PARALLEL_SHARD_COUNT)
-                        .mapToObj(index -> Futures.repeatWhile(checkNextShard, store.getEventLoop()))
-                        .toList())
+        return Futures.runConcurrently(
+                        IntStream.range(0, shardCount).boxed().toList(),
+                        PARALLEL_SHARD_COUNT,
+                        shard -> checkShard(new ShardScanner(new ShardLog(store, shard), cache), report),
+                        store.getEventLoop())
                 .thenApply(ignored -> report.build());
     }
 

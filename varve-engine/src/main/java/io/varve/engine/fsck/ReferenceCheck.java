@@ -11,6 +11,7 @@ import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.Urgency;
 import io.varve.engine.transaction.Journals;
@@ -19,6 +20,9 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
+import io.varve.storage.ByteRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +35,7 @@ import java.util.function.Function;
  */
 final class ReferenceCheck {
     private static final int FOOTER_SUFFIX_BYTES = 16 << 10;
+    private static final int PARALLEL_READ_COUNT = 64;
 
     private final ShardScanner scanner;
     private final StoreClient store;
@@ -95,10 +100,7 @@ final class ReferenceCheck {
 
     private CompletableFuture<Void> checkEntries(
             Family family, Function<ShardScanner.Entry, CompletableFuture<Void>> check) {
-        return scanner.scanFamily(
-                family,
-                ByteString::size,
-                entries -> Futures.collectResults(entries.stream().map(check).toList()));
+        return scanner.scanFamily(family, ByteString::size, entries -> runChecks(entries, check));
     }
 
     private CompletableFuture<?> checkBlocks(Family family, List<ByteString> keys) {
@@ -110,8 +112,73 @@ final class ReferenceCheck {
                             .flatMap(key -> findReferences(view, family, key).stream())
                             .toList();
                 })
-                .thenCompose(references -> Futures.collectResults(
-                        references.stream().map(this::checkBlock).toList()));
+                .thenCompose(references -> runChecks(groupNeighbors(references), this::checkNeighbors));
+    }
+
+    private <T> CompletableFuture<Void> runChecks(List<T> items, Function<T, CompletableFuture<Void>> check) {
+        return Futures.runConcurrently(items, PARALLEL_READ_COUNT, check, store.getEventLoop());
+    }
+
+    /** Groups the blocks that share a read, which transfers at most twice their size. */
+    private static List<List<Reference>> groupNeighbors(List<Reference> references) {
+        List<List<Reference>> groups = new ArrayList<>();
+        BlockLocation previous = BlockLocation.getDefaultInstance();
+        for (Reference reference : references) {
+            BlockLocation location = reference.block().getLocation();
+            long gapBytes = location.getOffset() - previous.getOffset() - previous.getSize();
+            if (groups.isEmpty()
+                    || !location.getObject().equals(previous.getObject())
+                    || gapBytes < 0
+                    || gapBytes > location.getSize()) {
+                groups.add(new ArrayList<>());
+            }
+            groups.get(groups.size() - 1).add(reference);
+            previous = location;
+        }
+        return groups;
+    }
+
+    private CompletableFuture<Void> checkNeighbors(List<Reference> references) {
+        unreferencedBlockCount -= references.size();
+        return ReportBuilder.findDamage(verifyBlocks(references)).thenCompose(damage -> {
+            if (damage.isPresent() || !references.stream().allMatch(Reference::isRegistered)) {
+                return runChecks(references, this::checkBlock);
+            }
+            report.blockCount += references.size();
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private CompletableFuture<Void> verifyBlocks(List<Reference> references) {
+        BlockLocation first = references.get(0).block().getLocation();
+        BlockLocation last = references.get(references.size() - 1).block().getLocation();
+        String key = scanner.getKey(first.getObject());
+        ByteRange range = new ByteRange.Slice(
+                first.getOffset(), Math.toIntExact(last.getOffset() + last.getSize() - first.getOffset()));
+        return store.readObject(
+                        key,
+                        range,
+                        Urgency.BACKGROUND,
+                        object -> references.stream()
+                                .map(reference ->
+                                        extractBlock(key, object.bytes(), first.getOffset(), reference.block()))
+                                .toList())
+                .thenAcceptAsync(
+                        blocks -> blocks.orElseThrow(() -> new MissingObjectException(key))
+                                .forEach(block -> verifyContent(key, block)),
+                        store.getEnvironment().getBackgroundExecutor())
+                .whenCompleteAsync((ignored, error) -> {}, store.getEventLoop());
+    }
+
+    private static BlockContent extractBlock(String key, ByteBuffer range, long rangeOffset, LocatedBlock block) {
+        BlockLocation location = block.getLocation();
+        int offset = (int) Math.min(range.remaining(), location.getOffset() - rangeOffset);
+        ByteBuffer bytes =
+                range.slice(range.position() + offset, Math.min(location.getSize(), range.remaining() - offset));
+        return BlockContent.newBuilder()
+                .setBlock(block.getBlock())
+                .setData(ObjectFormat.verifyRange(key, bytes, location.getSize(), location.getChecksum()))
+                .build();
     }
 
     private static List<Reference> findReferences(IndexView view, Family family, ByteString key) {
@@ -127,7 +194,7 @@ final class ReferenceCheck {
     }
 
     private CompletableFuture<Void> checkBlock(Reference reference) {
-        unreferencedBlockCount--;
+
         BlockLocation location = reference.block().getLocation();
         String key = scanner.getKey(location.getObject());
         if (!reference.isRegistered()) {
@@ -136,13 +203,7 @@ final class ReferenceCheck {
                     key, "is not registered for the referenced block at offset " + location.getOffset()));
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> read = store.readRange(
-                        key, location.getOffset(), location.getSize(), location.getChecksum(), Urgency.BACKGROUND)
-                .thenAcceptAsync(
-                        data -> verifyContent(key, reference.block(), data),
-                        store.getEnvironment().getBackgroundExecutor())
-                .whenCompleteAsync(
-                        (ignored, error) -> report.blockCount += error == null ? 1 : 0, store.getEventLoop());
+        CompletableFuture<Void> read = verifyBlocks(List.of(reference)).thenRun(() -> report.blockCount++);
         return confirmDamage(read, view -> Relocations.isRegistered(view, location), damage -> {
             report.addDamage(damage);
             if (damage instanceof MissingObjectException) {
@@ -153,12 +214,9 @@ final class ReferenceCheck {
         });
     }
 
-    private static void verifyContent(String key, LocatedBlock block, ByteString data) {
+    private static void verifyContent(String key, BlockContent block) {
         try {
-            BlockCodec.decompressBlock(BlockContent.newBuilder()
-                    .setBlock(block.getBlock())
-                    .setData(data)
-                    .build());
+            BlockCodec.decompressBlock(block);
         } catch (IllegalArgumentException e) {
             throw new CorruptObjectException(key, "holds an invalid block: " + e.getMessage());
         }

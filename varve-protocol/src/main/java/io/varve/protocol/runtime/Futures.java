@@ -1,5 +1,6 @@
 package io.varve.protocol.runtime;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -7,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Operations that {@link CompletableFuture} lacks. */
 public final class Futures {
@@ -57,5 +59,17 @@ public final class Futures {
                         result.complete(null);
                     }
                 });
+    }
+
+    /** Runs {@code action} for each of {@code items} on {@code eventLoop}, with at most {@code maxCount} in progress. */
+    public static <T> CompletableFuture<Void> runConcurrently(
+            List<T> items, int maxCount, Function<T, CompletableFuture<Void>> action, EventLoop eventLoop) {
+        Iterator<T> remaining = items.iterator();
+        Supplier<CompletableFuture<Boolean>> step = () -> remaining.hasNext()
+                ? action.apply(remaining.next()).thenApply(ignored -> true)
+                : CompletableFuture.completedFuture(false);
+        return CompletableFuture.allOf(IntStream.range(0, Math.min(maxCount, items.size()))
+                .mapToObj(index -> repeatWhile(step, eventLoop))
+                .toArray(CompletableFuture<?>[]::new));
     }
 }
