@@ -88,7 +88,7 @@ public final class ImportWorker {
 
     private void warmUp(int importIndex) {
         OpenImport open = beginImport(importIndex);
-        stageBatches(open, 0, WARM_UP_BATCH_COUNT);
+        stageBatches(open, 0, Math.min(WARM_UP_BATCH_COUNT, spec.batchCount()));
         open.transaction().createSavepoint();
         open.transaction().abort();
     }
