@@ -12,6 +12,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.StageBatch;
 import io.varve.protocol.v1.TransactionHandle;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Compresses and sends the batches that follow one savepoint, many at a time. A rollback replaces it. Thread-safe. */
@@ -51,11 +52,11 @@ final class StagingPipeline {
         openBatch = new BatchBuilder();
         int index = batchCount++;
         Dispatcher dispatcher = database.getDispatcher();
-        long costBytes = Math.max(MIN_BATCH_COST_BYTES, blocks.getSizeBytes());
-        lastGrant = dispatcher.getStagingBudget().acquireBytes(costBytes);
+        AtomicLong reservedBytes = new AtomicLong(Math.max(MIN_BATCH_COST_BYTES, blocks.getSizeBytes()));
+        lastGrant = dispatcher.getStagingBudget().acquireBytes(reservedBytes.get());
         CompletableFuture<Batch> answered = lastGrant
                 .thenComposeAsync(
-                        ignored -> sendBatch(blocks, index, handle),
+                        ignored -> sendBatch(blocks, index, handle, reservedBytes),
                         dispatcher.getEnvironment().getBackgroundExecutor())
                 .exceptionally(error -> {
                     recordStatus(Failures.newResponse(
@@ -63,7 +64,7 @@ final class StagingPipeline {
                             "Encoding batch " + index + " failed: " + Futures.unwrapCause(error)));
                     return Batch.getDefaultInstance();
                 })
-                .whenComplete((batch, error) -> dispatcher.getStagingBudget().releaseBytes(costBytes));
+                .whenComplete((batch, error) -> shrinkReservation(reservedBytes, 0));
         summary = summary.thenCombine(answered, Savepoint::withBatch);
     }
 
@@ -100,7 +101,8 @@ final class StagingPipeline {
     }
 
     /** Returns the batch without its data, once it is answered. */
-    private CompletableFuture<Batch> sendBatch(BatchBuilder blocks, int index, TransactionHandle handle) {
+    private CompletableFuture<Batch> sendBatch(
+            BatchBuilder blocks, int index, TransactionHandle handle, AtomicLong reservedBytes) {
         if (job.getExistingCommit().isPresent() || getStatus().hasFailure()) {
             return CompletableFuture.completedFuture(blocks.encodeBatch(index, false));
         }
@@ -108,6 +110,9 @@ final class StagingPipeline {
                 .setDatabase(database.getName())
                 .setStageBatch(
                         StageBatch.newBuilder().setTransaction(handle).setBatch(blocks.encodeBatch(index, true)));
+        shrinkReservation(
+                reservedBytes,
+                Math.max(MIN_BATCH_COST_BYTES, request.getStageBatch().getSerializedSize()));
         Batch hashes = Requests.mapBlocks(
                         request.build(), block -> block.toBuilder().clearData().build())
                 .getStageBatch()
@@ -119,5 +124,11 @@ final class StagingPipeline {
                     recordStatus(response);
                     return hashes;
                 });
+    }
+
+    private void shrinkReservation(AtomicLong reservedBytes, long maxBytes) {
+        long surplusBytes = Math.max(0, reservedBytes.get() - maxBytes);
+        reservedBytes.addAndGet(-surplusBytes);
+        database.getDispatcher().getStagingBudget().releaseBytes(surplusBytes);
     }
 }

@@ -16,6 +16,7 @@ import io.varve.storage.ObjectStore;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Kills owners and leaders during imports, and then checks by listing the store that only committed objects remain. */
@@ -63,6 +64,7 @@ final class ImportFaults {
     /** Each batch is one object. If the count is exact and every committed block is readable, there is no orphan. */
     Report awaitReclamation(long committedImportCount) {
         progress.println("Waiting for reclamation");
+        long earlierFaultCount = countInjectedFaults();
         simulator.clearFaults();
         delayRequests(Operation.DELETE, LATE_DELETE_PROBABILITY);
         RunClock clock = new RunClock(Instant.now());
@@ -77,11 +79,7 @@ final class ImportFaults {
                 orphanCount = countDataObjects(store) - expectedCount;
             } while (orphanCount > 0 && clock.getMicros() < TimeUnit.MICROSECONDS.convert(RECLAMATION_TIMEOUT));
             return new Report()
-                    .put(
-                            "late_request_count",
-                            simulator.getCounters().injectedCounts().values().stream()
-                                    .mapToLong(Long::longValue)
-                                    .sum())
+                    .put("late_request_count", earlierFaultCount + countInjectedFaults())
                     .put("initial_orphan_object_count", initialOrphanCount)
                     .put("orphan_object_count", orphanCount)
                     .put("seconds", clock.getMicros() / 1e6)
@@ -90,11 +88,19 @@ final class ImportFaults {
     }
 
     private void delayRequests(Operation operation, double probability) {
-        simulator.addFault(new Fault(FaultKind.APPLIED_LATE)
-                .operations(operation)
-                .keyClass(KeyClass.DATA)
-                .probability(probability)
-                .delay(Duration.ofMillis(1), maxDelay));
+        for (KeyClass keyClass : List.of(KeyClass.DATA, KeyClass.LOG, KeyClass.INDEX, KeyClass.ROOT)) {
+            simulator.addFault(new Fault(FaultKind.APPLIED_LATE)
+                    .operations(operation)
+                    .keyClass(keyClass)
+                    .probability(probability)
+                    .delay(Duration.ofMillis(1), maxDelay));
+        }
+    }
+
+    private long countInjectedFaults() {
+        return simulator.getCounters().injectedCounts().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private long countUploads() {
