@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitResult;
+import io.varve.client.Database;
 import io.varve.client.InvalidRequestException;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdReusedException;
@@ -141,6 +142,22 @@ class TransactionClientTest extends TransactionFixture {
         assertThat(await(transaction.renewAsync()).batchCount()).isEqualTo(1);
         assertRejected(transaction.commitAsync(), FailureCode.TIMEOUT);
         assertThat(await(database.getSnapshotAsync()).getVersion()).isZero();
+    }
+
+    @Test
+    void stagingWaitsForMemoryAndRenewalDoesNot() {
+        VirtualProcess worker = newWorker();
+        Database limited = newClientBuilder(worker).maxPendingBytes(1).build().getDatabase(name);
+        Transaction transaction = await(limited.beginTransactionAsync());
+        await(transaction.stageBlockAsync(TABLE, encodeText("a")));
+        await(transaction.endBatchAsync());
+        await(transaction.stageBlockAsync(TABLE, encodeText("b")));
+        CompletableFuture<TransactionInfo> renewal = transaction.renewAsync();
+
+        await(transaction.endBatchAsync());
+        assertThat(listDataObjects()).hasSize(1);
+        assertThat(await(renewal).batchCount()).isZero();
+        assertThat(await(transaction.commitAsync()).addedBlockCount()).isEqualTo(2);
     }
 
     @Test

@@ -38,13 +38,15 @@ abstract class TransactionFixture {
     }
 
     final Database connect(VirtualProcess worker) {
+        return newClientBuilder(worker).build().getDatabase(name);
+    }
+
+    final VarveClient.Builder newClientBuilder(VirtualProcess worker) {
         return VarveClient.builder()
                 .endpoints(String.join(",", cluster.processes.keySet()))
                 .environment(worker)
                 .transport(worker)
-                .callbackExecutor(worker)
-                .build()
-                .getDatabase(name);
+                .callbackExecutor(worker);
     }
 
     /** Returns the result of {@code future}, or throws its exception unwrapped. */

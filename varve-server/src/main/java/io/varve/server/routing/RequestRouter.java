@@ -40,6 +40,9 @@ public final class RequestRouter {
     /** Covers requests that are compressed, uploaded, held or forwarded. A local shard has its own admission. */
     private final ByteBudget budget;
 
+    /** The part of {@link #budget} that staging may use, so that imports leave room for commits and reads. */
+    private final ByteBudget stagingBudget;
+
     private final ByteBudget reservedBudget = new ByteBudget("renew, abort and resolve requests", RESERVED_BYTES);
     private final long inlineCommitBytes;
 
@@ -56,13 +59,14 @@ public final class RequestRouter {
         blockStore = new BlockStore(context.store());
         blockReader = new BlockReader(blockStore, blockCacheBytes, maxPendingBytes);
         budget = new ByteBudget("requests in progress", maxPendingBytes);
+        stagingBudget = new ByteBudget("staged batches in progress", maxPendingBytes / 4 * 3);
         inlineCommitBytes = context.options().inlineCommitBytes();
     }
 
     /** Returns a future that never fails. */
     public CompletableFuture<Response> routeRequest(int shard, Request request) {
         ShardRoute route = routes.get(shard);
-        return dispatchRequest(route, request).handle((response, error) -> {
+        return admitRequest(route, request).handle((response, error) -> {
             if (error != null) {
                 return ErrorResponses.describeUnexpectedError(error);
             }
@@ -78,6 +82,12 @@ public final class RequestRouter {
     /** Returns whether no request is being uploaded, held, forwarded or read. */
     public boolean isIdle() {
         return budget.isIdle();
+    }
+
+    private CompletableFuture<Response> admitRequest(ShardRoute route, Request request) {
+        return request.hasStageBatch() && !request.hasInternal()
+                ? stagingBudget.runOperation(request.getSerializedSize(), () -> dispatchRequest(route, request))
+                : dispatchRequest(route, request);
     }
 
     private CompletableFuture<Response> dispatchRequest(ShardRoute route, Request request) {
