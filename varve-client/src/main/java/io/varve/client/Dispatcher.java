@@ -55,7 +55,7 @@ final class Dispatcher {
         poller = new Poller(environment);
         router = new Router(shardMap, transport, options.readFallback(), poller, eventLoop);
         retryPolicy = new RetryPolicy(environment);
-        // The other half stays available to commits and reads.
+
         stagingBudget = new StagingBudget(options.maxPendingBytes() / 2);
         logPositionFetcher = new LogPositionFetcher(shardMap, eventLoop, this::sendWithRetries);
     }
@@ -97,7 +97,8 @@ final class Dispatcher {
     private @Nullable Response admitCall(Request request, CompletableFuture<Response> response) {
         counters.calls.increment();
         Response violation = findViolation(request);
-        if (violation != null) {
+        // A batch has waited for the staging budget. Refusing it here would fail its whole import.
+        if (violation != null || request.hasStageBatch()) {
             return violation;
         }
         long byteCount = (long) request.getSerializedSize() + CALL_OVERHEAD_BYTES;

@@ -152,6 +152,8 @@ class TransactionClientTest extends TransactionFixture {
         await(transaction.stageBlockAsync(TABLE, encodeText("a")));
         await(transaction.endBatchAsync());
         await(transaction.stageBlockAsync(TABLE, encodeText("b")));
+        limited.newCommit().commitAsync();
+        assertRejected(limited.newCommit().commitAsync(), FailureCode.OVERLOADED);
         CompletableFuture<TransactionInfo> renewal = transaction.renewAsync();
 
         await(transaction.endBatchAsync());
