@@ -28,6 +28,11 @@ public record IndexOptions(int pageBytes, int fileBytes, int mergeFanIn) {
         checkArgument(mergeFanIn >= 2, "mergeFanIn is %s; the minimum is 2", mergeFanIn);
     }
 
+    /** Returns the record bytes after which long work yields to commits. Tiny files give many steps in simulations. */
+    public int getStepBytes() {
+        return Math.max(1, fileBytes / 64);
+    }
+
     /** Returns the size below which sections share a file and runs belong to the lowest merge tier. */
     int getSmallSectionBytes() {
         return fileBytes / 32;

@@ -35,8 +35,6 @@ import java.util.function.IntFunction;
  * version, which no reader can select yet, and the last one publishes it. Any other new version deletes them first.
  */
 public final class StagedCommitter {
-    private static final int STEP_BYTES = 128 << 10;
-
     private final Decision decision;
     private final Request request;
     private final DatabaseEntry.Builder database;
@@ -99,7 +97,7 @@ public final class StagedCommitter {
         for (int index = prepared.getNextBatchIndex();
                 index < request.getCommit().getBatchCount();
                 index++) {
-            if (decision.getBatch().getSize() >= STEP_BYTES) {
+            if (decision.getBatch().getSize() >= decision.getStepBytes()) {
                 Databases.putDatabase(
                         decision, request.getDatabase(), database.setPreparedCommit(prepared.setNextBatchIndex(index)));
                 throw new IncompleteCommitException();

@@ -14,7 +14,6 @@ import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.SharedBarrier;
-import io.varve.engine.log.WritePolicy;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.ShardCounter;
@@ -51,6 +50,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final ShardClock clock;
     private final SharedBarrier leadershipBarrier;
     private final Listener listener;
+    private final int stepBytes;
     private volatile Progress progress;
 
     /** The sum of the checksums of the blocks in the open segment. */
@@ -63,14 +63,15 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             LogPosition start,
             Index index,
             long startTimeMillis,
-            WritePolicy writePolicy,
+            EngineOptions options,
             Listener listener) {
         this.id = start.epoch();
         this.log = log;
         this.index = index;
         this.listener = listener;
         this.progress = new Progress(start.sequence(), OptionalLong.empty());
-        this.writer = new LogWriter(log, start, writePolicy, this);
+        this.stepBytes = options.index().getStepBytes();
+        this.writer = new LogWriter(log, start, options.writePolicy(), this);
         this.clock = new ShardClock(log.store().getEnvironment(), startTimeMillis, writer::getOldestWriteNanos);
         this.leadershipBarrier = SharedBarrier.newPipelinedBarrier(log.store(), this::checkRootEpoch);
     }
@@ -92,7 +93,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     Decision newDecision(IndexView view) {
-        return new Decision(view, writer, getEnvironment().currentTimeMillis(), clock.getTimeMillis());
+        return new Decision(view, writer, getEnvironment().currentTimeMillis(), clock.getTimeMillis(), stepBytes);
     }
 
     void applyDecision(Decision decision) {

@@ -201,8 +201,7 @@ public final class Shard {
         Index index = replica.takeIndex();
         index.warmCache();
         return index.read(ShardCounter.CLOCK::get).thenAccept(timeMillis -> {
-            Epoch epoch = new Epoch(
-                    log.newChild(), start, index, timeMillis, context.options().writePolicy(), new EpochListener());
+            Epoch epoch = new Epoch(log.newChild(), start, index, timeMillis, context.options(), new EpochListener());
             epoch.recordSeals(seals);
             leader = new Leader(epoch, root, context.options());
             LOGGER.info("Shard {} entered epoch {} at log position {}", log.shard(), root.epoch(), start.sequence());

@@ -18,16 +18,18 @@ public final class Decision {
     private final LogWriter writer;
     private final long wallTimeMillis;
     private final long shardTimeMillis;
+    private final int stepBytes;
     private final List<ByteString> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
     private long inlineBytes;
     private int inlineChecksumSum;
 
-    public Decision(IndexView view, LogWriter writer, long wallTimeMillis, long shardTimeMillis) {
+    public Decision(IndexView view, LogWriter writer, long wallTimeMillis, long shardTimeMillis, int stepBytes) {
         this.view = view;
         this.writer = writer;
         this.wallTimeMillis = wallTimeMillis;
         this.shardTimeMillis = shardTimeMillis;
+        this.stepBytes = stepBytes;
     }
 
     /** Returns the state after all earlier decisions, durable or not. */
@@ -52,6 +54,11 @@ public final class Decision {
     /** Returns the time of the shard's monotonic clock, which continues from one leader to the next. */
     public long getShardTimeMillis() {
         return shardTimeMillis;
+    }
+
+    /** Returns the size after which work of unbounded length should continue in another decision. */
+    public int getStepBytes() {
+        return stepBytes;
     }
 
     /** Adds a block to this decision's segment. */

@@ -23,7 +23,6 @@ import java.util.function.LongSupplier;
  */
 public final class TransactionTimers {
     private static final int MAX_TIMERS_PER_STEP = 256;
-    private static final int MAX_JOURNAL_BYTES_PER_STEP = 128 << 10;
 
     private final StateMachine stateMachine;
     private final LongSupplier graceMillis;
@@ -92,7 +91,7 @@ public final class TransactionTimers {
         private void cleanUpTransaction(TransactionState transaction) {
             Iterator<JournalEntry> entries = Journals.scanEntries(view, transaction.key, 0);
             while (entries.hasNext()) {
-                if (journalBytes >= MAX_JOURNAL_BYTES_PER_STEP) {
+                if (journalBytes >= decision.getStepBytes()) {
                     isTruncated = true;
                     return;
                 }
