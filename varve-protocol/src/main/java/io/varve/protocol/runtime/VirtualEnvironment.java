@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -20,8 +19,7 @@ public final class VirtualEnvironment implements Environment, EventLoop {
     private static final long START_TIME_MILLIS =
             Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
 
-    private final NavigableMap<TaskKey, Runnable> tasks =
-            new TreeMap<>(Comparator.comparingLong(TaskKey::dueNanos).thenComparingLong(TaskKey::sequence));
+    private final NavigableMap<TaskKey, Runnable> tasks = new TreeMap<>();
     private final RandomGenerator random;
     private long nowNanos;
     private long nextSequence;
@@ -93,5 +91,12 @@ public final class VirtualEnvironment implements Environment, EventLoop {
         return this;
     }
 
-    private record TaskKey(long dueNanos, long sequence) {}
+    private record TaskKey(long dueNanos, long sequence) implements Comparable<TaskKey> {
+        @Override
+        public int compareTo(TaskKey other) {
+            return dueNanos == other.dueNanos
+                    ? Long.compare(sequence, other.sequence)
+                    : Long.compare(dueNanos, other.dueNanos);
+        }
+    }
 }

@@ -10,8 +10,10 @@ import io.varve.simulator.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,11 +26,8 @@ import java.util.function.UnaryOperator;
  * testing), because some types mask others: a node that keeps crashing never wakes from a long pause.
  */
 final class FaultScheduler {
-    /** After this time without new faults, all delayed requests have arrived, and the cluster must have recovered. */
-    static final int RECOVERY_SECONDS = 20;
-
+    private static final int RECOVERY_SECONDS = 6;
     private static final int MAX_FAULT_MILLIS = 6000;
-    private static final int MAX_DELAY_MILLIS = 15_000;
 
     /** A fault of one process. */
     private enum ProcessFault {
@@ -39,8 +38,10 @@ final class FaultScheduler {
         THREAD_STALLS,
         CLOCK_JUMP,
         ISOLATION,
-        /** Nodes cannot reach the process but workers can, so a deposed leader keeps receiving requests. */
+        /** Nodes cannot reach the process but some workers can, so a deposed leader keeps receiving requests. */
         PARTITION_FROM_NODES,
+        /** Its log and root requests hang too, so a deposed leader serves and sweeps without noticing its successor. */
+        PARTITION_WITH_HUNG_LOG,
         ONE_WAY_PARTITION,
         /** The process pauses, and the store request that it is sending takes effect only much later. */
         PAUSE_WITH_LATE_REQUEST
@@ -55,6 +56,7 @@ final class FaultScheduler {
     private final Consumer<String> listener;
     private final List<Runnable> enabledFaults = new ArrayList<>();
     private final long meanGapNanos;
+    private final int maxDelayMillis;
     private boolean isHealed;
 
     /** Creates a scheduler that passes the description of each fault to {@code listener}. */
@@ -66,7 +68,8 @@ final class FaultScheduler {
         storeFaults = cluster.getStore().getFaults();
         messageFaults = cluster.getNetwork().getFaults();
         maxSkewMillis = maxClockSkew.toMillis();
-        meanGapNanos = sampler.drawDuration(150, 1200).toNanos();
+        meanGapNanos = sampler.drawDuration(150, 1000).toNanos();
+        maxDelayMillis = sampler.chooseValue(2000, 2000, 5000, 15_000);
         enableFaults(FaultKind.values(), this::startStoreFault);
         enableFaults(MessageFault.values(), this::startMessageFault);
         enableFaults(ProcessFault.values(), kind -> startProcessFault(kind, sampler.chooseItem(cluster.getNodes())));
@@ -95,6 +98,11 @@ final class FaultScheduler {
         }
     }
 
+    /** Returns the time after healing by which all delayed requests have arrived and the cluster must have recovered. */
+    int getRecoverySeconds() {
+        return maxDelayMillis / 1000 + RECOVERY_SECONDS;
+    }
+
     private <K> void enableFaults(K[] kinds, Consumer<K> starter) {
         double probability = sampler.chooseValue(0.0, 0.2, 0.5, 1.0);
         List<K> enabledKinds = Arrays.stream(kinds)
@@ -120,8 +128,8 @@ final class FaultScheduler {
         double probability = kind == FaultKind.OUTAGE ? 1 : sampler.chooseValue(0.05, 0.3, 0.7, 1.0);
         Predicate<StoreRequest> isApplicable = newStoreFilter(kind);
         Supplier<Duration> delay = switch (kind) {
-            case HANG -> () -> sampler.drawDuration(5000, MAX_DELAY_MILLIS);
-            case APPLIED_LATE -> () -> sampler.drawDuration(20, MAX_DELAY_MILLIS);
+            case HANG -> () -> sampler.drawDuration(maxDelayMillis / 3, maxDelayMillis);
+            case APPLIED_LATE -> () -> sampler.drawDuration(20, maxDelayMillis);
             case SLOW -> () -> sampler.drawDuration(50, 1000);
             case REQUEST_LOST, REPLY_LOST, OUTAGE -> () -> sampler.drawDuration(1, 3000);
             default -> () -> Duration.ZERO;
@@ -163,7 +171,7 @@ final class FaultScheduler {
         boolean includesPeers = sampler.drawBoolean(0.5);
         Cancellable rule = messageFaults.addRule(
                 kind,
-                () -> sampler.drawDuration(1, kind == MessageFault.RESET ? 200 : MAX_DELAY_MILLIS),
+                () -> sampler.drawDuration(1, kind == MessageFault.RESET ? 200 : maxDelayMillis),
                 message -> (includesPeers || !message.request().hasPeer()) && sampler.drawBoolean(probability));
         scheduleEnd("message " + kind + " probability=" + probability, rule);
     }
@@ -214,10 +222,8 @@ final class FaultScheduler {
             case CLOCK_JUMP -> applyFault(description, () -> skewClock(process));
             case PAUSE, PAUSE_WITH_LATE_REQUEST -> {
                 if (kind == ProcessFault.PAUSE_WITH_LATE_REQUEST) {
-                    storeFaults.injectOnce(
-                            FaultKind.SLOW,
-                            sampler.drawDuration(1000, MAX_DELAY_MILLIS),
-                            request -> request.sender() == process);
+                    // The rule lasts until the end of the current task, which may send several copies.
+                    environment.execute(delayStoreRequests(request -> request.sender() == process)::cancel);
                 }
                 processEnvironment.pause();
                 scheduleEnd(description, processEnvironment::resume);
@@ -229,23 +235,43 @@ final class FaultScheduler {
                         : 0);
                 scheduleEnd(description, () -> processEnvironment.setStallNanos(() -> 0));
             }
-            case ISOLATION -> dropMessages(description, message -> message.involves(address));
-            case PARTITION_FROM_NODES ->
-                dropMessages(description, message -> message.involves(address) && message.isBetweenNodes());
+            case ISOLATION -> scheduleEnd(description, dropMessages(message -> message.involves(address)));
+            case PARTITION_FROM_NODES -> scheduleEnd(description, partitionFromNodes(process));
+            case PARTITION_WITH_HUNG_LOG ->
+                scheduleEnd(
+                        description,
+                        partitionFromNodes(process),
+                        delayStoreRequests(request -> request.sender() == process
+                                && (request.keyClass() == KeyClass.LOG || request.keyClass() == KeyClass.ROOT)));
             case ONE_WAY_PARTITION -> {
                 // Either connections cannot be opened in one direction, or packets are lost in one direction.
                 boolean includesResponses = sampler.drawBoolean(0.5);
                 Function<Message, String> endpoint = sampler.drawBoolean(0.5) ? Message::source : Message::destination;
-                dropMessages(
+                scheduleEnd(
                         description,
-                        message -> endpoint.apply(message).equals(address)
-                                && (includesResponses || !message.isResponse()));
+                        dropMessages(message -> endpoint.apply(message).equals(address)
+                                && (includesResponses || !message.isResponse())));
             }
         }
     }
 
-    private void dropMessages(String description, Predicate<Message> filter) {
-        scheduleEnd(description, messageFaults.addRule(MessageFault.DROP, () -> Duration.ZERO, filter));
+    /** Each worker reaches only {@code process}, only the other nodes, or all of them. */
+    private Cancellable partitionFromNodes(SimulatedProcess process) {
+        Map<String, Integer> sides = new HashMap<>();
+        cluster.getProcesses().forEach(other -> sides.put(other.getAddress(), sampler.chooseValue(-1, 0, 1)));
+        cluster.getNodes().forEach(node -> sides.put(node.getAddress(), -1));
+        sides.put(process.getAddress(), 1);
+        return dropMessages(
+                message -> sides.getOrDefault(message.source(), 0) * sides.getOrDefault(message.destination(), 0) < 0);
+    }
+
+    private Cancellable dropMessages(Predicate<Message> filter) {
+        return messageFaults.addRule(MessageFault.DROP, () -> Duration.ZERO, filter);
+    }
+
+    private Cancellable delayStoreRequests(Predicate<StoreRequest> filter) {
+        Duration delay = sampler.drawDuration(1000, maxDelayMillis);
+        return storeFaults.addRule(FaultKind.HANG, () -> delay, filter);
     }
 
     private void skewClock(SimulatedProcess process) {
@@ -256,11 +282,12 @@ final class FaultScheduler {
         return sampler.chooseValue(KeyClass.LOG, KeyClass.ROOT, KeyClass.INDEX, KeyClass.DATA);
     }
 
-    private void scheduleEnd(String description, Cancellable fault) {
-        Duration duration = sampler.drawDuration(100, MAX_FAULT_MILLIS);
+    private void scheduleEnd(String description, Cancellable... faults) {
+        Duration duration = sampler.drawDuration(200, MAX_FAULT_MILLIS);
         applyFault(
                 description + " for " + duration.toMillis() + " ms",
-                () -> environment.schedule(duration.toNanos(), fault::cancel));
+                () -> environment.schedule(
+                        duration.toNanos(), () -> List.of(faults).forEach(Cancellable::cancel)));
     }
 
     private void applyFault(String description, Runnable action) {

@@ -24,11 +24,6 @@ record Message(
         return source.equals(address) || destination.equals(address);
     }
 
-    boolean isBetweenNodes() {
-        return source.startsWith(SimulatedCluster.NODE_HOST_PREFIX)
-                && destination.startsWith(SimulatedCluster.NODE_HOST_PREFIX);
-    }
-
     boolean isResponse() {
         return response != null;
     }

@@ -9,5 +9,7 @@ enum MessageFault {
     /** The message arrives after the delay, even if its sender has died. */
     DELAY,
     /** A copy of a request arrives after the delay, as from a proxy that retries. */
-    DUPLICATE
+    DUPLICATE,
+    /** A listing request asks for few entries, so that small databases span several pages as large ones do. */
+    SHORT_PAGE
 }

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Real nodes and clients with a virtual store, network and clock, all on the calling thread. */
 final class SimulatedCluster {
-    static final String NODE_HOST_PREFIX = "node";
-
     /** The default depends on the heap size, which must not affect a run. */
     private static final long CLIENT_PENDING_BYTES = 64 << 20;
 
@@ -54,7 +52,7 @@ final class SimulatedCluster {
     }
 
     private SimulatedProcess startNode(int index) {
-        SimulatedProcess process = startProcess(NODE_HOST_PREFIX + index);
+        SimulatedProcess process = startProcess("node" + index);
         process.startNode(store.connect(process), nodeOptions);
         return process;
     }

@@ -11,6 +11,7 @@ import io.varve.verify.history.FinalRead;
 import io.varve.verify.history.History;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.Recorder;
+import io.varve.verify.history.StoreAuditor;
 import io.varve.verify.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     private static final Duration START_DURATION = Duration.ofMillis(1200);
     private static final Duration HEALED_DURATION = Duration.ofSeconds(1);
-    private static final Duration FIRST_AUDIT_DELAY = Duration.ofSeconds(10);
-    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration FIRST_AUDIT_DELAY = Duration.ofSeconds(8);
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(15);
 
     /** Sweeps write log records themselves, so even an idle shard has a few segments and index files to delete. */
     private static final int MAX_GARBAGE_COUNT = 10;
@@ -63,7 +64,7 @@ public final class Simulation {
     private void runPhases() {
         trace.recordEvent(0, settings::toString);
         List<Runnable> phases =
-                List.of(this::runFaultPhase, this::runHealedPhase, this::checkHistory, this::auditStore);
+                List.of(this::runFaultPhase, this::runHealedPhase, this::auditReclamation, this::checkHistory);
         for (Runnable phase : phases) {
             if (trace.getViolations().isEmpty()) {
                 phase.run();
@@ -87,7 +88,7 @@ public final class Simulation {
         }
         faults.heal();
         CompletableFuture<?> stopped = stopWorkloads();
-        for (int second = 0; second < FaultScheduler.RECOVERY_SECONDS; second++) {
+        for (int second = 0; second < faults.getRecoverySeconds(); second++) {
             environment.runFor(Duration.ofSeconds(1));
             cluster.restartNodes();
             faults.heal();
@@ -113,11 +114,10 @@ public final class Simulation {
             cluster.restartNodes();
             environment.runFor(START_DURATION);
         }
-        VarveClient client =
-                cluster.newClient(cluster.startProcess("reader"), 0).build();
+
         awaitStep(
                 "The final read",
-                FinalRead.readDatabases(client, settings.workload().getDatabaseNames(), recorder));
+                FinalRead.readDatabases(newReader(), settings.workload().getDatabaseNames(), recorder));
         CheckReport report = Checker.checkHistory(history, settings.toCheckOptions());
         report.violations()
                 .forEach(violation -> trace.addViolation(violation.kind().name(), violation.message()));
@@ -128,24 +128,36 @@ public final class Simulation {
         trace.addCount("calls.uncertain", report.uncertainCount());
     }
 
+    private void auditReclamation() {
+        environment.runFor(FIRST_AUDIT_DELAY);
+        StoreAuditor auditor = new StoreAuditor(
+                newReader(),
+                settings.workload().getDatabaseNames(),
+                cluster.getStore().getObjects(),
+                environment,
+                recorder);
+        awaitStep("The store audit", auditor.auditReclamation());
+        if (sampler.drawBoolean(0.2)) {
+            checkGarbageCollection();
+        }
+    }
+
     /** Checks at doubling intervals, because that is how sweeps find the objects that landed late. */
-    private void auditStore() {
-        for (Duration delay = FIRST_AUDIT_DELAY; ; delay = delay.multipliedBy(2)) {
-            environment.runFor(delay);
+    private void checkGarbageCollection() {
+        for (Duration delay = FIRST_AUDIT_DELAY; delay.compareTo(STEP_TIMEOUT) < 0; delay = delay.multipliedBy(2)) {
             FsckReport report =
                     environment.await(Fsck.checkStore(cluster.getStore().getObjects(), environment));
-            if (report.isDamaged()) {
-                trace.addViolation("DAMAGED_STORE", report.toString());
-            } else if (report.orphanObjectCount() + report.pendingUploadCount() == 0
-                    && report.garbageObjectCount() <= MAX_GARBAGE_COUNT) {
-                trace.addCount("run.verified_blocks", report.blockCount());
-            } else if (delay.compareTo(STEP_TIMEOUT) > 0) {
-                trace.addViolation("LEAKED_OBJECT", report.toString());
-            } else {
-                continue;
+            if (report.garbageObjectCount() <= MAX_GARBAGE_COUNT) {
+                return;
             }
-            return;
+            environment.runFor(delay);
         }
+        trace.addViolation(
+                "LEAKED_OBJECT", "More than " + MAX_GARBAGE_COUNT + " replaced segments and index files remain");
+    }
+
+    private VarveClient newReader() {
+        return cluster.newClient(cluster.startProcess("reader"), 0).build();
     }
 
     private void restartProcesses() {

@@ -1,11 +1,13 @@
 package io.varve.verify.simulation;
 
 import io.varve.engine.index.IndexOptions;
+import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.server.NodeOptions;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
 import io.varve.verify.history.CheckOptions;
+import io.varve.verify.workload.Mix;
 import io.varve.verify.workload.WorkloadOptions;
 import java.time.Duration;
 
@@ -25,8 +27,10 @@ record SimulationSettings(
         boolean hasLongTimeout = sampler.drawBoolean(0.5);
         EngineOptions engineOptions = EngineOptions.DEFAULT
                 .withLedgerRetention(sampler.drawBoolean(0.25) ? Duration.ofDays(7) : sampler.drawDuration(500, 8000))
-                .withCheckpointInterval(sampler.drawDuration(20, 300))
-                .withSweepInterval(sampler.drawDuration(100, 1000))
+                .withCheckpointInterval(sampler.drawDuration(30, 400))
+                .withSweepInterval(sampler.drawDuration(200, 1500))
+                .withWritePolicy(
+                        sampler.drawBoolean(0.5) ? WritePolicy.HEDGED : sampler.chooseValue(WritePolicy.values()))
                 .withInlineCommitBytes(sampler.drawBoolean(0.15) ? 0 : INLINE_COMMIT_BYTES)
                 .withIndex(sampler.chooseValue(
                         IndexOptions.TINY, new IndexOptions(1024, 16 << 10, 3), IndexOptions.DEFAULT));
@@ -52,10 +56,12 @@ record SimulationSettings(
                         .withThinkTime(sampler.drawDuration(60, 400))
                         .withLargeBlockBytes(2 * INLINE_COMMIT_BYTES)
                         .withMaxResendAge(Duration.ofSeconds(10))
+                        .withMix(sampler.chooseValue(
+                                Mix.ALL, Mix.ALL, Mix.ALL, Mix.COMMITS, Mix.RETRIES, Mix.IMPORTS, Mix.LEASES))
                         .withLease(sampler.drawDuration(1000, 4000)),
                 hasLongTimeout ? Duration.ofSeconds(30) : sampler.drawDuration(1500, 5000),
                 sampler.drawBoolean(0.5) ? Duration.ZERO : sampler.drawDuration(50, 20_000),
-                sampler.drawDuration(4000, 12_000));
+                sampler.drawDuration(2500, 9000));
     }
 
     CheckOptions toCheckOptions() {

@@ -2,8 +2,10 @@ package io.varve.verify.simulation;
 
 import com.google.common.base.Throwables;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Trace {
     private final LongSupplier clockNanos;
     private final @Nullable Consumer<String> printer;
-    private final SortedMap<String, Long> counters = new TreeMap<>();
+    private final Map<String, Long> counters = new HashMap<>();
     private final List<String> violations = new ArrayList<>();
     private String currentProcess = "";
     private long digest;
@@ -78,7 +80,7 @@ final class Trace {
     }
 
     SortedMap<String, Long> getCounters() {
-        return counters;
+        return new TreeMap<>(counters);
     }
 
     long getDigest() {

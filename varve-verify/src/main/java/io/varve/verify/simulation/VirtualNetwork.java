@@ -1,6 +1,7 @@
 package io.varve.verify.simulation;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Transport;
@@ -69,10 +70,21 @@ final class VirtualNetwork {
         return Failures.newResponse(FailureCode.CONNECTION_LOST, "Connection reset");
     }
 
+    private static Request reducePageLimit(Request request, int limit) {
+        Request.Builder builder = request.toBuilder();
+        com.google.protobuf.Message.Builder operation = builder.getFieldBuilder(Request.getDescriptor()
+                .findFieldByNumber(request.getOperationCase().getNumber()));
+        FieldDescriptor field = operation.getDescriptorForType().findFieldByName("limit");
+        if (field != null && (!operation.hasField(field) || (int) operation.getField(field) > limit)) {
+            operation.setField(field, limit);
+        }
+        return builder.build();
+    }
+
     private final class Call {
         private final SimulatedProcess sender;
         private final String address;
-        private final Request request;
+        private Request request;
         private final CompletableFuture<Response> result = new CompletableFuture<>();
         private boolean isDuplicated;
 
@@ -100,6 +112,9 @@ final class VirtualNetwork {
                 sender.schedule(delayedNanos, () -> result.complete(newResetResponse()));
             } else if (kind != MessageFault.DROP) {
                 environment.schedule(kind == MessageFault.DELAY ? delayedNanos : latencyNanos, delivery);
+            }
+            if (kind == MessageFault.SHORT_PAGE) {
+                request = reducePageLimit(request, environment.getRandom().nextInt(1, 6));
             }
             if (kind == MessageFault.DUPLICATE && !message.isResponse()) {
                 isDuplicated = true;

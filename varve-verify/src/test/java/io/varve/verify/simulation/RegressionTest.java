@@ -45,8 +45,10 @@ final class RegressionTest extends ScenarioTestBase {
     void callThatSharesDiscoveryKeepsItsOwnTimeout() {
         Database target =
                 newClient("writer").timeout(Duration.ofSeconds(5)).build().getDatabase(DATABASE);
-        Cancellable fault =
-                messageFaults.addRule(MessageFault.RESET, () -> Duration.ZERO, message -> !message.isBetweenNodes());
+        Cancellable fault = messageFaults.addRule(
+                MessageFault.RESET,
+                () -> Duration.ZERO,
+                message -> message.request().hasGetClusterStatus());
         CompletableFuture<CommitResult> first = newCommit(target, "a").commitAsync();
         runSeconds(4);
         CompletableFuture<CommitResult> second = newCommit(target, "b").commitAsync();

@@ -63,10 +63,15 @@ final class RuleScenarioTest extends ScenarioTestBase {
         SimulatedProcess leader = findLeader();
         storeFaults.addRule(FaultKind.REPLY_LOST, () -> Duration.ZERO, request -> request.sender() == leader);
         List<Response> responses = new ArrayList<>();
-        messageFaults.addTrigger(this::isCommitResponseToWorker, message -> responses.add(message.response()));
+        messageFaults.addTrigger(
+                message -> message.source().equals(leader.getAddress())
+                        && message.isResponse()
+                        && message.request().hasCommit(),
+                message -> responses.add(message.response()));
 
         CommitResult result = await(newCommit(database, "a").commitAsync());
 
+        runSeconds(1);
         assertThat(responses.get(0).getFailure().getCode()).isEqualTo(FailureCode.LEADERSHIP_LOST);
         assertThat(result.replayed()).isTrue();
         assertThat(readTable()).containsExactly("a");
@@ -132,5 +137,55 @@ final class RuleScenarioTest extends ScenarioTestBase {
         leader.getEnvironment().resume();
 
         assertThat(await(snapshot).getVersion()).isEqualTo(version);
+    }
+
+    /** R14. */
+    @Test
+    void uploadThatWasSweptIsNeverRegistered() {
+        SimulatedProcess leader = findLeader();
+        dropMessages(message -> message.involves(leader.getAddress()) && message.involves(worker.getAddress()));
+        storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.DATA), request -> {
+            request.sender().getEnvironment().pause();
+            worker.getEnvironment().pause();
+        });
+        String content = generateLargeContent();
+        CompletableFuture<CommitResult> commit = newCommit(database, content).commitAsync();
+        waitUntil(() -> getCount("deleted.data") > 0);
+
+        cluster.getNodes().forEach(node -> node.getEnvironment().resume());
+        runSeconds(2);
+        worker.getEnvironment().resume();
+
+        await(commit);
+        assertThat(readTable()).containsExactly(content);
+    }
+
+    /** R14. */
+    @Test
+    void deposedLeaderDeletesNothingOfItsSuccessor() {
+        SimulatedProcess leader = findLeader();
+        isolateProcess(leader);
+        storeFaults.addRule(
+                FaultKind.HANG,
+                () -> WRITE_DELAY,
+                request -> request.sender() == leader
+                        && (request.keyClass() == KeyClass.LOG || request.keyClass() == KeyClass.ROOT));
+
+        await(newCommit(database, "a").commitAsync());
+        environment.runFor(WRITE_DELAY);
+
+        restartCluster();
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    /** P5. */
+    @Test
+    void readsContinueWhileNoNodeCanTakeOver() {
+        await(newCommit(database, "a").commitAsync());
+        storeFaults.addRule(FaultKind.OUTAGE, () -> Duration.ZERO, request -> request.operation() == Operation.PUT);
+
+        findLeader().kill();
+
+        assertThat(readTable()).containsExactly("a");
     }
 }

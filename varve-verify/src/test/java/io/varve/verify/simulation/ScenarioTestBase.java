@@ -95,8 +95,11 @@ abstract class ScenarioTestBase {
 
     void delayWriteAndPause(SimulatedProcess node, Predicate<StoreRequest> filter) {
         Predicate<StoreRequest> isWrite = filter.and(request -> request.sender() == node);
-        storeFaults.addTrigger(isWrite, request -> node.getEnvironment().pause());
-        storeFaults.injectOnce(FaultKind.HANG, WRITE_DELAY, isWrite);
+        storeFaults.addTrigger(isWrite, request -> {
+            node.getEnvironment().pause();
+            // The rule lasts until the end of the current task, which may send several copies.
+            environment.execute(storeFaults.addRule(FaultKind.HANG, () -> WRITE_DELAY, isWrite)::cancel);
+        });
     }
 
     SimulatedProcess findLeader() {

@@ -1,0 +1,49 @@
+package io.varve.verify.simulation;
+
+import com.google.common.base.Splitter;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Runs the scenario tests and the simulation inside the class loader of one {@link RuleMutation}. */
+public final class MutationDetector {
+    private static final List<Class<? extends ScenarioTestBase>> SCENARIO_CLASSES =
+            List.of(PublicFailureTest.class, RuleScenarioTest.class);
+
+    private MutationDetector() {}
+
+    /** Returns the names of the scenario tests that fail. */
+    public static List<String> listFailedScenarios() throws ReflectiveOperationException {
+        List<String> names = new ArrayList<>();
+        for (Class<? extends ScenarioTestBase> scenarioClass : SCENARIO_CLASSES) {
+            for (Method method : scenarioClass.getDeclaredMethods()) {
+                if (method.isAnnotationPresent(Test.class)) {
+                    try {
+                        ScenarioTestBase scenario =
+                                scenarioClass.getDeclaredConstructor().newInstance();
+                        method.invoke(scenario);
+                        scenario.checkInvariants();
+                    } catch (InvocationTargetException e) {
+                        names.add(method.getName());
+                    }
+                }
+            }
+        }
+        return names.stream().sorted().toList();
+    }
+
+    /** Describes the first of {@code seedCount} seeds that fails. */
+    public static Optional<String> findFailedSeed(int seedCount) {
+        for (int seed = 1; seed <= seedCount; seed++) {
+            List<String> violations = Simulation.runSeed(seed, null).violations();
+            if (!violations.isEmpty()) {
+                return Optional.of("seed " + seed + ", "
+                        + Splitter.on(':').splitToList(violations.get(0)).get(0));
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,68 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Joiner;
+import java.io.IOException;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Shows that the checks can fail: it breaks each rule in turn, and prints which checks notice. It takes minutes, so its
+ * name keeps it out of the default test run.
+ */
+final class RuleMutations {
+
+    /** Otherwise every mutation would seem to be detected. */
+    @BeforeAll
+    static void checkUnmutatedCode() throws ReflectiveOperationException {
+        assertThat(MutationDetector.listFailedScenarios()).isEmpty();
+    }
+
+    @Test
+    void everyRuleHasMutation() throws IOException {
+        assertThat(RuleMutation.readMutations())
+                .extracting(RuleMutation::rule)
+                .hasSameElementsAs(IntStream.rangeClosed(1, 14)
+                        .mapToObj(number -> "R" + number)
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMutations")
+    void checksDetectMutation(RuleMutation mutation, @TempDir Path directory) throws Exception {
+        try (URLClassLoader loader = mutation.compileOverlay(directory)) {
+            Class<?> detector = loader.loadClass(MutationDetector.class.getName());
+            List<?> scenarios =
+                    (List<?>) detector.getMethod("listFailedScenarios").invoke(null);
+            int seedCount = Integer.getInteger("varve.seedCount", 0);
+            Optional<?> seed = (Optional<?>)
+                    detector.getMethod("findFailedSeed", int.class).invoke(null, seedCount);
+            System.out.printf(
+                    "| %s | %s | %s | %s |%n",
+                    mutation.rule(),
+                    mutation.description(),
+                    Joiner.on(", ").join(scenarios),
+                    seed.map(Object::toString).orElse(""));
+            assertThat(seed.isPresent() || !scenarios.isEmpty())
+                    .as("detection of " + mutation)
+                    .isTrue();
+        }
+    }
+
+    static Stream<RuleMutation> listMutations() throws IOException {
+        Pattern filter = Pattern.compile(System.getProperty("varve.mutations", ""));
+        return RuleMutation.readMutations().stream()
+                .filter(mutation -> filter.matcher(mutation.toString()).find());
+    }
+}
