@@ -9,6 +9,7 @@ import io.varve.client.Block;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Reader;
 import java.io.Writer;
@@ -44,8 +45,10 @@ final class CatCommand extends ReadCommand {
         Iterable<byte[]> contents = blockIds.isEmpty()
                 ? Iterables.transform(snapshot.scanBlocks(table), Block::getContent)
                 : Iterables.transform(blockIds, blockId -> snapshot.readBlock(table, blockId));
-        if (Boolean.getBoolean(TERMINAL_PROPERTY)) {
-            writeEscaped(ByteSource.concat(Iterables.transform(contents, ByteSource::wrap)));
+        if (isStdoutTerminal()) {
+            writeEscaped(
+                    ByteSource.concat(Iterables.transform(contents, ByteSource::wrap)),
+                    getInvocation().getStdout());
             return;
         }
         for (byte[] content : contents) {
@@ -53,8 +56,12 @@ final class CatCommand extends ReadCommand {
         }
     }
 
-    private void writeEscaped(ByteSource bytes) throws IOException {
-        Writer writer = new OutputStreamWriter(getInvocation().getStdout(), UTF_8);
+    static boolean isStdoutTerminal() {
+        return Boolean.getBoolean(TERMINAL_PROPERTY);
+    }
+
+    static void writeEscaped(ByteSource bytes, OutputStream output) throws IOException {
+        Writer writer = new OutputStreamWriter(output, UTF_8);
         try (Reader reader = bytes.asCharSource(UTF_8).openStream()) {
             char[] buffer = new char[8192];
             int length;

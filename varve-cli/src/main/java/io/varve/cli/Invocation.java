@@ -41,6 +41,11 @@ public final class Invocation {
         enableInterrupts();
     }
 
+    /** Records that no sent mutation has an unknown outcome any longer. */
+    void clearMutation() {
+        sentMutation = null;
+    }
+
     @Nullable
     SentMutation getSentMutation() {
         return sentMutation;

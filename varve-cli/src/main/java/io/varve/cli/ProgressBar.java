@@ -24,6 +24,10 @@ final class ProgressBar implements AutoCloseable {
         this.totalBytes = totalBytes;
     }
 
+    synchronized void setCompletedBytes(long completedBytes) {
+        addBytes(completedBytes - byteCount);
+    }
+
     void addBytes(long addedBytes) {
         byteCount += addedBytes;
         if (System.nanoTime() - lastDrawNanos >= intervalNanos) {

@@ -35,6 +35,11 @@ public final class StartupTraining {
                 "--add=" + file,
                 "--idempotency-key=job",
                 "--output=json");
+        Path csvFile =
+                Files.writeString(directory.resolve("rows.csv"), "id,name,day,price,ratio\n1,a,2027-01-08,1.25,0.5\n");
+        Path jsonFile = Files.writeString(directory.resolve("rows.json"), "[{\"time\": \"2027-01-08 12:00:00\"}]");
+        runCommand(endpoints, "import", "training", "rows", csvFile.toString(), jsonFile.toString());
+        runCommand(endpoints, "sql", "training", "FROM rows WHERE id > 0", "--output=json");
         runCommand(endpoints, "blocks", "training", "events");
         runCommand(endpoints, "history", "training");
         runCommand(endpoints, "resolve", "training", "--idempotency-key=job");

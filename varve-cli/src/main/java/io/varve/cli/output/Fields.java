@@ -1,10 +1,12 @@
 package io.varve.cli.output;
 
 import com.google.common.collect.Iterables;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
@@ -19,6 +21,8 @@ public final class Fields {
 
     record Rows(Iterable<Fields> rows) {}
 
+    record Grid(List<String> columns, Iterable<List<@Nullable Object>> rows) {}
+
     /** Numbers, booleans, lists and null keep their types in JSON. Any other value becomes a string. */
     public Fields add(String name, @Nullable Object value) {
         values.put(name, value);
@@ -30,11 +34,19 @@ public final class Fields {
         return add(name, new Rows(Iterables.transform(items, rowMapper::apply)));
     }
 
+    /** Like {@link #addRows}, for users' data: column names may repeat, and each row is an array in JSON. */
+    public Fields addGrid(String name, List<String> columns, Iterable<List<@Nullable Object>> rows) {
+        return add(name, new Grid(columns, rows));
+    }
+
     Map<String, @Nullable Object> getValues() {
         return values;
     }
 
     static String formatScalar(Object value) {
+        if (value instanceof BigDecimal decimal) {
+            return decimal.toPlainString();
+        }
         if (value instanceof Enum<?> constant) {
             return constant.name().toLowerCase(Locale.ROOT);
         }

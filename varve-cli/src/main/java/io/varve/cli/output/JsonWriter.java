@@ -5,11 +5,15 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a result as one JSON object on one line. */
 final class JsonWriter {
+    private static final int MAX_PLAIN_SCALE = 38;
+
     private JsonWriter() {}
 
     static void writeResult(Fields result, Writer writer) throws IOException {
@@ -20,17 +24,23 @@ final class JsonWriter {
     }
 
     private static void writeValue(@Nullable Object value, JsonGenerator generator) throws IOException {
-        if (value == null || value instanceof Number || value instanceof Boolean) {
+        if (value instanceof BigDecimal decimal && decimal.scale() >= 0 && decimal.scale() <= MAX_PLAIN_SCALE) {
+            generator.writeNumber(decimal.toPlainString());
+        } else if (value == null || value instanceof Number || value instanceof Boolean) {
             generator.writeObject(value);
         } else if (value instanceof Fields fields) {
+            writeValue(fields.getValues(), generator);
+        } else if (value instanceof Map<?, ?> entries) {
             generator.writeStartObject();
-            for (var field : fields.getValues().entrySet()) {
-                generator.writeFieldName(field.getKey());
+            for (var field : entries.entrySet()) {
+                generator.writeFieldName(String.valueOf(field.getKey()));
                 writeValue(field.getValue(), generator);
             }
             generator.writeEndObject();
         } else if (value instanceof Fields.Rows table) {
             writeArray(table.rows(), generator);
+        } else if (value instanceof Fields.Grid grid) {
+            writeArray(grid.rows(), generator);
         } else if (value instanceof List<?> elements) {
             writeArray(elements, generator);
         } else {

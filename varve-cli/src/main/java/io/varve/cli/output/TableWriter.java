@@ -22,14 +22,20 @@ final class TableWriter {
     static void writeResult(Fields result, Writer writer) throws IOException {
         List<List<String>> lines = new ArrayList<>();
         List<Fields.Rows> tables = new ArrayList<>();
+        List<Fields.Grid> grids = new ArrayList<>();
         result.getValues().forEach((name, value) -> {
             if (value instanceof Fields.Rows table) {
                 tables.add(table);
+            } else if (value instanceof Fields.Grid grid) {
+                grids.add(grid);
             } else {
                 lines.add(List.of(name.replace('_', ' ') + ":", formatCell(value)));
             }
         });
         writeLines(lines, new int[2], writer);
+        for (Fields.Grid grid : grids) {
+            writeGrid(grid, writer);
+        }
         for (int index = 0; index < tables.size(); index++) {
             writeTable(tables.get(index), index == 0 && lines.isEmpty() ? "" : "\n", writer);
         }
@@ -39,6 +45,21 @@ final class TableWriter {
         return row.getValues().values().stream()
                 .map(TableWriter::formatCell)
                 .collect(Collectors.joining(" ".repeat(COLUMN_GAP), "", "\n"));
+    }
+
+    private static void writeGrid(Fields.Grid grid, Writer writer) throws IOException {
+        int[] widths = new int[grid.columns().size()];
+        Iterable<List<String>> lines = Iterables.concat(
+                List.of(formatGridRow(grid.columns())), Iterables.transform(grid.rows(), TableWriter::formatGridRow));
+        for (List<List<String>> batch : Iterables.partition(lines, BATCH_ROW_COUNT)) {
+            writeLines(batch, widths, writer);
+        }
+    }
+
+    private static List<String> formatGridRow(List<? extends @Nullable Object> values) {
+        return values.stream()
+                .map(value -> value == null ? "NULL" : TerminalText.escapeLine(Fields.formatScalar(value)))
+                .toList();
     }
 
     private static void writeTable(Fields.Rows table, String separator, Writer writer) throws IOException {

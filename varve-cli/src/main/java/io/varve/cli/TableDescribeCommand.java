@@ -1,0 +1,34 @@
+package io.varve.cli;
+
+import io.varve.cli.output.Fields;
+import io.varve.client.VarveClient;
+import io.varve.table.TableSnapshot;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "describe", description = "Shows the columns and the size of a typed table.")
+final class TableDescribeCommand extends ReadCommand {
+    @Mixin
+    private TableArguments source = new TableArguments();
+
+    @Mixin
+    private SnapshotOptions snapshotOptions = new SnapshotOptions();
+
+    @Override
+    void runRead(VarveClient client) throws IOException {
+        TableSnapshot table =
+                TableSnapshot.open(snapshotOptions.getSnapshot(client.getDatabase(source.database)), source.table);
+        TableSnapshot.Size size = table.computeSize();
+        printResult(new Fields()
+                .add("name", table.getName())
+                .add("version", table.getVersion())
+                .add("row_count", size.rowCount())
+                .add("block_count", size.blockCount())
+                .add("stored_bytes", size.storedBytes())
+                .addRows(
+                        "columns",
+                        table.getSchema().columns(),
+                        column -> new Fields().add("name", column.name()).add("type", column.type())));
+    }
+}

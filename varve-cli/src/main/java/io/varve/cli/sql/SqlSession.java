@@ -1,0 +1,227 @@
+package io.varve.cli.sql;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.varve.table.Column;
+import io.varve.table.ColumnType;
+import io.varve.table.RowBlock;
+import io.varve.table.TableException;
+import io.varve.table.TableSchema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import org.apache.arrow.c.ArrowArrayStream;
+import org.apache.arrow.c.Data;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBResultSet;
+
+/** An in-memory DuckDB database with a private temporary directory. It never installs or loads an extension. */
+public final class SqlSession implements AutoCloseable {
+    private static final int BATCH_ROW_COUNT = 16_384;
+
+    private final BufferAllocator allocator = new RootAllocator();
+    private final ScanFunction scanFunction = new ScanFunction(allocator);
+    private final Path directory;
+    private final DuckDBConnection connection;
+
+    private int nameCount;
+
+    /** Reads a query's result. */
+    public interface ResultReader<R, T> {
+        T readResult(R result) throws SQLException, IOException;
+    }
+
+    /** Reads a query's result as Arrow batches. {@code progress} returns the completed fraction of the query. */
+    public interface BatchReader {
+        void readBatches(ArrowReader batches, DoubleSupplier progress) throws IOException;
+    }
+
+    /** Carries a failure to fetch a row through an iterator. */
+    static final class FetchException extends RuntimeException {
+        FetchException(Exception cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
+    /** Opens a session in the background, because loading DuckDB takes as long as connecting to a cluster. */
+    public static CompletableFuture<SqlSession> openAsync() {
+        return CompletableFuture.supplyAsync(() -> {
+            try {
+                return new SqlSession();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private SqlSession() throws IOException {
+        directory = Files.createTempDirectory("varve-sql");
+        Runtime.getRuntime().addShutdownHook(new Thread(this::deleteDirectory));
+        Properties settings = new Properties();
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        settings.setProperty("allow_persistent_secrets", "false");
+        settings.setProperty("temp_directory", directory.resolve("spill").toString());
+        settings.setProperty("jdbc_stream_results", "true");
+        try {
+            connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
+            scanFunction.register(connection);
+        } catch (SQLException e) {
+            throw translateError(e);
+        }
+        execute("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'");
+    }
+
+    /** Irreversibly denies access to the network and to all files but {@code allowedFiles}. */
+    public void restrictAccess(Path... allowedFiles) {
+        execute("SET allowed_paths = "
+                + Arrays.stream(allowedFiles).map(SqlText::quoteString).toList()
+                + "; SET enable_external_access = false; SET lock_configuration = true");
+    }
+
+    /** Returns an unused path that is deleted with the session. */
+    public Path createTemporaryPath() {
+        return directory.resolve("file" + nameCount++);
+    }
+
+    public BufferAllocator getAllocator() {
+        return allocator;
+    }
+
+    /** Creates a view that iterates {@code blocks} anew for each scan. {@code rowEstimate} orders joins; zero is unknown. */
+    public void createView(String name, TableSchema schema, Iterable<RowBlock> blocks, long rowEstimate) {
+        execute("CREATE VIEW " + SqlText.quoteName(name) + " AS "
+                + scanFunction.addSource(schema, blocks, rowEstimate));
+    }
+
+    /** Returns the name of a relation that reads {@code reader} once, and then closes it. */
+    public String registerArrowReader(ArrowReader reader) {
+        ArrowArrayStream stream = ArrowArrayStream.allocateNew(allocator);
+        Data.exportArrayStream(allocator, reader, stream);
+        String name = "arrow" + nameCount++;
+        connection.registerArrowStream(name, stream);
+        return name;
+    }
+
+    /** Returns the canonical form of an SQL type name. */
+    public ColumnType parseType(String name) {
+        try {
+            return describeQuery("SELECT " + SqlText.formatTypedNull(name) + " AS value")
+                    .get(0)
+                    .type();
+        } catch (TableException e) {
+            throw new IllegalArgumentException(
+                    "'" + name + "' is not an SQL type such as BIGINT, DECIMAL(12,2), VARCHAR or DATE", e);
+        }
+    }
+
+    public void execute(String sql) {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        } catch (SQLException e) {
+            throw translateError(e);
+        }
+    }
+
+    public <T> T query(String sql, ResultReader<ResultSet, T> reader) {
+        return query(() -> sql, reader);
+    }
+
+    private <T> T query(Supplier<String> sql, ResultReader<ResultSet, T> reader) {
+        try (PreparedStatement statement = connection.prepareStatement(sql.get());
+                ResultSet result = statement.executeQuery()) {
+            return reader.readResult(result);
+        } catch (SQLException | IOException | FetchException e) {
+            if (scanFunction.getFailure().isEmpty()
+                    && String.valueOf(e.getMessage()).contains("Invalid result set")) {
+                // The driver discards the cause when a streaming result fails. A run without a result reports it.
+                execute("EXPLAIN ANALYZE " + sql.get());
+            }
+            throw translateError(e);
+        }
+    }
+
+    /** {@code sql} is called again if the query fails. */
+    public void queryBatches(Supplier<String> sql, BatchReader reader) {
+        query(sql, result -> {
+            DuckDBPreparedStatement statement = (DuckDBPreparedStatement) result.getStatement();
+            try (ArrowReader batches =
+                    (ArrowReader) ((DuckDBResultSet) result).arrowExportStream(allocator, BATCH_ROW_COUNT)) {
+                reader.readBatches(batches, () -> {
+                    try {
+                        return Math.max(0, statement.getQueryProgress().getPercentage() / 100);
+                    } catch (SQLException e) {
+                        throw translateError(e);
+                    }
+                });
+            }
+            return true;
+        });
+    }
+
+    /** Returns the columns of the result of {@code sql} without running it. */
+    public List<Column> describeQuery(String sql) {
+        return query("DESCRIBE " + sql, result -> {
+            List<Column> columns = new ArrayList<>();
+            while (result.next()) {
+                columns.add(new Column(result.getString(1), new ColumnType(result.getString(2))));
+            }
+            return columns;
+        });
+    }
+
+    /** The allocator stays open, because DuckDB's threads may release their last buffers after this returns. */
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw translateError(e);
+        } finally {
+            deleteDirectory();
+        }
+    }
+
+    <T> T readMetadata(String sql, ResultReader<ResultSetMetaData, T> reader) {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            return reader.readResult(statement.getMetaData());
+        } catch (SQLException | IOException e) {
+            throw translateError(e);
+        }
+    }
+
+    private RuntimeException translateError(Exception error) {
+        return scanFunction
+                .getFailure()
+                .orElseGet(() ->
+                        new TableException(String.valueOf(error.getMessage()).strip(), error));
+    }
+
+    private synchronized void deleteDirectory() {
+        try {
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SqlCommandTest extends TableCommandTestBase {
+    @BeforeEach
+    void importThreeBlocks() throws IOException {
+        for (String rows :
+                List.of("1,a,2024-01-01\n2,,2024-01-02", "3,c,2024-02-01\n4,d,2024-02-02", "5,e,2024-03-01")) {
+            importText("t", "t.csv", "id,name,day\n" + rows).assertExitCode(0);
+        }
+    }
+
+    @Test
+    void scansOneVersionRepeatedly() {
+        String sql = "SELECT count(*), (SELECT max(id) FROM t) FROM t a JOIN t b ON a.id <= b.id; -- comment";
+
+        assertThat(queryRows(sql)).isEqualTo("[[15,5]]");
+        assertThat(queryRows(sql, "--at-version=1", "--store=" + storeUri)).isEqualTo("[[3,2]]");
+        assertThat(
+                        queryRows(
+                                "WITH RECURSIVE r(n) AS (SELECT 1::BIGINT UNION ALL SELECT id FROM t, r WHERE id = n + 1) SELECT max(n) FROM r"))
+                .isEqualTo("[[5]]");
+        assertThat(queryRows("SHOW TABLES")).isEqualTo("[['t']]");
+        assertThat(queryRows("SELECT id, id FROM t ORDER BY 1 DESC LIMIT 2")).isEqualTo("[[5,5],[4,4]]");
+    }
+
+    @Test
+    void prunesWithoutChangingResults() {
+        for (String predicate : List.of(
+                "id >= 2.5",
+                "3 > id",
+                "id = 1 OR id = 5",
+                "id NOT BETWEEN 2 AND 4",
+                "NOT id > 2",
+                "name >= 'c' AND t.id < 5",
+                "day = '2024-02-02 10:00:00'",
+                "day < TIMESTAMP '2024-02-01 10:00:00'",
+                "day >= DATE '2024-02-02'",
+                "name = 'C' COLLATE nocase")) {
+            assertThat(queryRows("FROM t WHERE " + predicate))
+                    .as(predicate)
+                    .isNotEqualTo("[]")
+                    .isEqualTo(queryRows("FROM (FROM t) t WHERE " + predicate));
+        }
+        assertThat(queryRows("SELECT (SELECT count(*) FROM t) FROM t WHERE id = 5"))
+                .isEqualTo("[[5]]");
+        assertThat(queryRows("SELECT count(*) FROM t x(a, b, name) WHERE name = '2024-03-01'"))
+                .isEqualTo("[[1]]");
+    }
+
+    @Test
+    void deniesWritesAndFileAccess() throws IOException {
+        Path output = directory.resolve("output.csv");
+        for (String sql :
+                List.of("DELETE FROM t", "COPY t TO '" + output + "'", "SELECT 1; SELECT 2", "SET threads = 1")) {
+            assertThat(runJson("sql", database, sql).assertExitCode(1).stderr()).contains("read-only");
+        }
+        Path file = writeFile("private.csv", "a\n1\n");
+
+        assertThat(runJson("sql", database, "FROM read_csv('" + file + "')")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("Permission Error");
+        assertThat(output).doesNotExist();
+        assertThat(
+                        queryRows(
+                                "SELECT current_setting('enable_external_access'), current_setting('autoinstall_known_extensions')"))
+                .isEqualTo("[[false,false]]");
+    }
+
+    @Test
+    void failsIfTheQueryFailsAfterItsFirstRows() {
+        assertThat(runJson("sql", database, "SELECT if(range < 2000000, 1, error('late failure')) FROM range(2000001)")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("late failure");
+    }
+
+    @Test
+    void acceptsAnyNames() throws IOException {
+        importText("売上 \"a\".b'", "q.csv", "\"é \"\"x\"\"\",o'k\n1,2\n").assertExitCode(0);
+        importText("T", "q.csv", "id\n9\n").assertExitCode(0);
+
+        assertThat(queryRows("SELECT \"é \"\"x\"\"\" + \"o'k\" FROM \"売上 \"\"a\"\".b'\""))
+                .isEqualTo("[[3]]");
+        assertThat(queryRows("FROM T")).isEqualTo("[[9]]");
+        runJson("sql", database, "FROM T a, t b").assertExitCode(1);
+    }
+
+    @Test
+    void deletesFromAffectedBlocksAndCompacts() {
+        assertThat(runJson("delete", database, "t", "--where", "name < 'c'", "--dry-run")
+                        .parseJson(0)
+                        .get("row_count")
+                        .intValue())
+                .isEqualTo(1);
+        JsonNode deleted =
+                runJson("delete", database, "t", "--where", "name < 'c'").parseJson(0);
+
+        assertThat(deleted.toString())
+                .isEqualTo("{\"version\":4,\"removed_blocks\":1,\"added_blocks\":1,\"row_count\":1}");
+        for (String predicate : List.of(
+                "id = (SELECT max(id) FROM t)", "row_number() OVER () = 1", "false) OR (true", "true LIMIT 1")) {
+            runJson("delete", database, "t", "--where", predicate).assertExitCode(1);
+        }
+        assertThat(runJson("compact", database)
+                        .parseJson(0)
+                        .get("removed_blocks")
+                        .intValue())
+                .isEqualTo(3);
+        assertThat(runJson("compact", database).parseJson(0).get("version").intValue())
+                .isEqualTo(5);
+        assertThat(queryRows("SELECT id FROM t")).isEqualTo("[[3],[4],[5],[2]]");
+    }
+
+    @Test
+    void explainsRawTablesAndDropsTables() throws IOException {
+        runJson("commit", database, "--table=raw", "--add", writeFile("raw", "bytes"))
+                .assertExitCode(0);
+
+        assertThat(runJson("sql", database, "FROM raw").assertExitCode(1).stderr())
+                .contains("raw blocks");
+        assertThat(importText("raw", "t.csv", "a\n1\n").assertExitCode(1).stderr())
+                .contains("raw blocks");
+        runJson("table", "drop", database, "raw").assertExitCode(0);
+        runJson("table", "drop", database, "raw").assertExitCode(1);
+        assertThat(runJson("table", "list", database).parseJson(0).findValuesAsText("name"))
+                .containsExactly("t");
+    }
+}

@@ -1,0 +1,104 @@
+package io.varve.table;
+
+import com.google.common.collect.Iterables;
+import io.varve.client.BlockInfo;
+import io.varve.client.NotFoundException;
+import io.varve.client.Snapshot;
+import io.varve.client.TableInfo;
+import io.varve.protocol.v1.FailureCode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A typed table in one version. It is thread-safe and holds no resources. */
+public final class TableSnapshot {
+    private final Snapshot snapshot;
+    private final TableInfo info;
+    private final TableSchema schema;
+
+    /** The totals of a table's blocks. */
+    public record Size(long rowCount, long blockCount, long storedBytes) {}
+
+    /** Opens a table that {@code snapshot} listed, or throws {@link TableException} if it holds raw blocks. */
+    public TableSnapshot(Snapshot snapshot, TableInfo info) {
+        this.snapshot = snapshot;
+        this.info = info;
+        schema = TableSchema.fromTable(info)
+                .orElseThrow(() -> new TableException(
+                        "Table '%s' holds raw blocks and has no schema; read it with 'varve cat' or the block API"
+                                .formatted(info.getName())));
+    }
+
+    public static TableSnapshot open(Snapshot snapshot, String table) {
+        return new TableSnapshot(snapshot, snapshot.getTable(table));
+    }
+
+    /** Like {@link #open}, but returns empty if {@code snapshot} has no such table. */
+    public static Optional<TableSnapshot> find(Snapshot snapshot, String table) {
+        try {
+            return Optional.of(open(snapshot, table));
+        } catch (NotFoundException e) {
+            if (e.getCode() != FailureCode.TABLE_NOT_FOUND) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    public String getName() {
+        return info.getName();
+    }
+
+    public long getVersion() {
+        return snapshot.getVersion();
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    /** Lists the blocks, and reads none. */
+    public Size computeSize() {
+        long rowCount = 0;
+        long blockCount = 0;
+        long storedBytes = 0;
+        for (BlockInfo block : listBlocks(List.of())) {
+            rowCount += BlockStatistics.getRowCount(block);
+            blockCount++;
+            storedBytes += block.getStoredSize();
+        }
+        return new Size(rowCount, blockCount, storedBytes);
+    }
+
+    /** Reads, in order and in bounded memory, the blocks that may have a row within all {@code ranges}. It filters no rows. */
+    public Iterable<RowBlock> scanBlocks(List<ColumnRange> ranges) {
+        return readBlocks(listBlocks(ranges));
+    }
+
+    Iterable<BlockInfo> listBlocks(List<ColumnRange> ranges) {
+        return Iterables.filter(
+                snapshot.listBlocks(getName()),
+                block -> ranges.stream()
+                        .allMatch(range -> BlockStatistics.mayOverlap(block, schema.getColumn(range.column()), range)));
+    }
+
+    Iterable<RowBlock> readBlocks(Iterable<BlockInfo> blocks) {
+        return () -> new TableScan(snapshot, getName(), blocks.iterator());
+    }
+
+    /** Throws {@link TableException} unless the table has every column of {@code expected}, with its type. */
+    void checkColumns(TableSchema expected) {
+        Set<Column> columns = new HashSet<>(schema.columns());
+        for (Column column : expected.columns()) {
+            if (!columns.contains(column)) {
+                throw new TableException("The schema is incompatible: table '%s' has no column '%s' of type %s"
+                        .formatted(getName(), column.name(), column.type()));
+            }
+        }
+    }
+
+    byte[] getMetadata() {
+        return info.getMetadata();
+    }
+}
