@@ -19,7 +19,7 @@ import picocli.CommandLine.ScopeType;
             BlocksWorkload.class,
             PeakWorkload.class,
             FailoverWorkload.class,
-            ImportWorkload.class,
+            ImportWorkload.class, SoakWorkload.class,
             MergeCommand.class
         })
 public final class BenchCommand {

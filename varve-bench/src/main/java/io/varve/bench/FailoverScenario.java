@@ -28,13 +28,6 @@ final class FailoverScenario implements Scenario {
     private static final long MAX_OUTAGE_MICROS = 3_000_000;
     private static final int MIN_DURATION_SECONDS = 9;
 
-    /** SIGSTOP is first because a resumed node, unlike a restarted one, needs no time to warm up. */
-    private enum Signal {
-        SIGSTOP,
-        SIGTERM,
-        SIGKILL
-    }
-
     private record Outage(Signal signal, Window down, Window phase) {}
 
     private final LoadSpec spec;
@@ -73,7 +66,7 @@ final class FailoverScenario implements Scenario {
                     down.endMicros() <= phase.endMicros(),
                     "The previous node came back too late for %s; use a longer --duration",
                     signal);
-            stopNode(leader, signal, () -> clock.waitUntil(down.endMicros()));
+            signal.stopNode(leader, () -> clock.waitUntil(down.endMicros()));
             outages.add(new Outage(signal, down, phase));
         }
     }
@@ -108,19 +101,5 @@ final class FailoverScenario implements Scenario {
                                                     outage.phase().endMicros()))));
         }
         return new Report().put("write_stall_ms", stalls).put("outages", details);
-    }
-
-    private static void stopNode(ServerProcess node, Signal signal, Runnable waitForOutageEnd) {
-        switch (signal) {
-            case SIGSTOP -> node.getProcess().pause();
-            case SIGTERM -> node.getProcess().terminate();
-            case SIGKILL -> node.getProcess().kill();
-        }
-        waitForOutageEnd.run();
-        if (signal == Signal.SIGSTOP) {
-            node.getProcess().resume();
-        } else {
-            node.restart();
-        }
     }
 }

@@ -33,7 +33,7 @@ public final class BenchOptions {
             names = "--duration",
             scope = INHERIT,
             paramLabel = "TIME",
-            description = "Measured time. Default: 20s, or 30s for failover.")
+            description = "Measured time. Default: 20s, 30s for failover, 30m for soak.")
     @Nullable
     Duration duration;
 
@@ -162,6 +162,11 @@ public final class BenchOptions {
 
     public boolean hasEndpoints() {
         return endpoints != null;
+    }
+
+    /** Fixes the heap size of the benchmark's own nodes. {@code --node-jvm-option} overrides it. */
+    public void setNodeHeapMib(int heapMib) {
+        cluster.nodeJvmOptions.addAll(0, List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
     }
 
     /** Refuses options that can apply to only one run, for a workload that makes several unless {@code remedy} is given. */

@@ -46,12 +46,11 @@ public final class LoadRun {
     private static final int REFERENCE_WRITES_PER_SECOND =
             Math.min(2000, 125 * Runtime.getRuntime().availableProcessors());
 
-    private static final Traffic REFERENCE_TRAFFIC =
-            new Traffic(REFERENCE_WRITES_PER_SECOND, 0.5, 1, BlockSizes.ofFixed(4096), 0, 0, false);
 
     private final BenchOptions options;
     private final LoadSpec spec;
     private final Scenario scenario;
+    private final Traffic referenceTraffic;
     private final PrintWriter progress;
     private final Path directory;
 
@@ -61,6 +60,8 @@ public final class LoadRun {
         this.options = options;
         this.spec = spec;
         this.scenario = scenario;
+int referenceRate = Math.min(REFERENCE_WRITES_PER_SECOND, scenario.getMaxReferenceRate());
+this.referenceTraffic = new Traffic(referenceRate, 0.5, 1, BlockSizes.ofFixed(4096), 0, 0, false);
         this.progress = progress;
         this.directory = options.directory == null
                 ? Files.createTempDirectory("varve-bench-")
@@ -150,7 +151,7 @@ public final class LoadRun {
         }
         String storeUri = "s3://reference?region=us-east-1&endpoint=" + deployment.getSimulatorEndpoints();
         return startWorkers(
-                "reference", StoreDriver.class, storeUri, Credentials.NONE, spec.withOneWorker(REFERENCE_TRAFFIC));
+                "reference", StoreDriver.class, storeUri, Credentials.NONE, spec.withOneWorker(referenceTraffic));
     }
 
     private WorkerGroup startWorkers(
@@ -165,7 +166,7 @@ public final class LoadRun {
 
     private Report createReport(Measurement measurement, Verification verification) throws IOException {
         LoadSummary load = new LoadSummary(spec, measurement.logs());
-        LoadSummary reference = new LoadSummary(spec.withOneWorker(REFERENCE_TRAFFIC), measurement.referenceLogs());
+        LoadSummary reference = new LoadSummary(spec.withOneWorker(referenceTraffic), measurement.referenceLogs());
         if (options.timeSeriesFile != null) {
             TimeSeries.writeFile(options.timeSeriesFile, spec.window(), measurement.logs());
         }

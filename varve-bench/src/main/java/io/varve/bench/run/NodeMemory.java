@@ -1,35 +1,46 @@
 package io.varve.bench.run;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
 import io.varve.bench.report.Report;
 import io.varve.cluster.ServerProcess;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
+import java.io.UncheckedIOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Measures the largest node's memory. It forces a full collection, so it runs after the load. */
-final class NodeMemory {
-    private static final Pattern RESIDENT_KIB = Pattern.compile("VmHWM:\\s+(\\d+) kB");
+/** A node's memory. Measuring it forces a full collection. */
+public record NodeMemory(double liveHeapMib, double residentMib, double peakResidentMib, String classHistogram) {
+    private static final Pattern RESIDENT_KIB = Pattern.compile("VmRSS:\\s+(\\d+) kB");
+    private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s+(\\d+) kB");
     private static final Pattern LIVE_HEAP_BYTES = Pattern.compile("(?m)^Total\\s+\\d+\\s+(\\d+)");
 
-    private NodeMemory() {}
-
-    static Report measureNodes(List<ServerProcess> nodes) throws IOException {
-        double residentMib = nodes.isEmpty() ? Double.NaN : 0;
-        double liveHeapMib = residentMib;
-        for (ServerProcess node : nodes) {
-            // A node that crashed under load invalidates the run, even if the others took over.
-            node.getProcess().checkAlive();
-            String pid = Long.toString(node.getProcess().getPid());
-            Path status = Path.of("/proc", pid, "status");
-            residentMib = Math.max(
-                    residentMib, findNumber(RESIDENT_KIB, Files.exists(status) ? Files.readString(status) : "") / 1024);
-            liveHeapMib = Math.max(liveHeapMib, findNumber(LIVE_HEAP_BYTES, readClassHistogram(pid)) / (1 << 20));
+    public static NodeMemory measureNode(ServerProcess node) {
+        // A node that crashed under load invalidates the run, even if the others took over.
+        node.getProcess().checkAlive();
+        String pid = Long.toString(node.getProcess().getPid());
+        Path statusFile = Path.of("/proc", pid, "status");
+        try {
+            String status = Files.exists(statusFile) ? Files.readString(statusFile) : "";
+            String histogram = readClassHistogram(pid);
+            return new NodeMemory(
+                    findNumber(LIVE_HEAP_BYTES, histogram) / (1 << 20),
+                    findNumber(RESIDENT_KIB, status) / 1024,
+                    findNumber(PEAK_RESIDENT_KIB, status) / 1024,
+                    histogram);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot measure the memory of " + node.getName(), e);
         }
-        return new Report().put("node_peak_resident_mib", residentMib).put("node_live_heap_mib", liveHeapMib);
+    }
+
+    /** Reports the largest node's memory. */
+    public static Report measureNodes(List<ServerProcess> nodes) {
+        List<NodeMemory> samples = nodes.stream().map(NodeMemory::measureNode).toList();
+        return new Report()
+                .put("node_peak_resident_mib", samples.stream().mapToDouble(NodeMemory::peakResidentMib).max().orElse(Double.NaN))
+                .put("node_live_heap_mib", samples.stream().mapToDouble(NodeMemory::liveHeapMib).max().orElse(Double.NaN));
     }
 
     private static String readClassHistogram(String pid) throws IOException {

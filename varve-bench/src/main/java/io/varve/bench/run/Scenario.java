@@ -16,6 +16,11 @@ public interface Scenario {
         return 0;
     }
 
+    /** Limits the reference writes a second, which stay in the simulator's memory. */
+    default int getMaxReferenceRate() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Runs before the load starts. {@code directory} holds the logs of the run's processes. */
     default void prepareRun(Deployment deployment, Path directory) throws IOException {}
 
