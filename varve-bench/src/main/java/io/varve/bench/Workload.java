@@ -26,6 +26,11 @@ abstract class Workload extends ReportCommand {
         return options.createSpec(traffic, getDefaultWorkerCount(), getDefaultDuration());
     }
 
+    /** Returns one shard's share of {@code fleet}, for a workload whose scenario sends the requests of interest. */
+    final LoadSpec createBackgroundSpec(BenchOptions options) {
+        return options.createSpec(options.overrideTraffic(FleetWorkload.TRAFFIC.withRate(1250)), 1, getDefaultDuration());
+    }
+
     final Report runTraffic(BenchOptions options, Traffic traffic) throws IOException {
         return LoadRun.runLoad(options, createSpec(options, traffic), Scenario.NONE, getProgressWriter());
     }

@@ -103,7 +103,9 @@ public final class WorkerGroup implements AutoCloseable {
         return List.of(
                 "-Xms" + heapMib + "m",
                 "-Xmx" + heapMib + "m",
-                "-XX:+AlwaysPreTouch",
+                // The operation log doubles up to 2 GiB, and the default limit is the heap size.
+"-XX:MaxDirectMemorySize=8g",
+"-XX:+AlwaysPreTouch",
                 "-XX:+IgnoreUnrecognizedVMOptions",
                 "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + processorCount);

@@ -29,7 +29,7 @@ public final class Latencies {
         }
     }
 
-    void recordMicros(long value) {
+    public void recordMicros(long value) {
         micros.recordValue(value);
     }
 

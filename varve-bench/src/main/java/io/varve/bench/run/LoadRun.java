@@ -98,6 +98,7 @@ this.referenceTraffic = new Traffic(referenceRate, 0.5, 1, BlockSizes.ofFixed(40
                     IntStream.range(0, spec.traffic().databaseCount()).mapToObj(spec::getDatabaseName));
             scenario.prepareRun(deployment, directory);
             Measurement measurement = measureLoad(deployment);
+scenario.runAfterLoad(deployment);
             Report memory = NodeMemory.measureNodes(
                     deployment.findLocalCluster().map(LocalCluster::getNodes).orElse(List.of()));
             deployment.killLocalNodes();

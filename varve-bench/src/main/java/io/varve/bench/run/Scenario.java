@@ -27,6 +27,9 @@ public interface Scenario {
     /** Runs while the workers offer the load, from the start of the warm-up. */
     default void runBesideLoad(Deployment deployment, RunClock clock) {}
 
+    /** Runs after the workers have stopped, while the nodes still run. */
+    default void runAfterLoad(Deployment deployment) {}
+
     /** Returns the workload's own figures. */
     default Report createReport(List<OperationLog> logs) {
         return new Report();
