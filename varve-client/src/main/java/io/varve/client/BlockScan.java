@@ -1,25 +1,39 @@
 package io.varve.client;
 
-import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.Queue;
 import java.util.function.Function;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.function.Supplier;
+import com.google.common.collect.AbstractIterator;
 
 /** Reads blocks ahead of the consumer, within a bounded window, and returns them in order. */
 final class BlockScan extends AbstractIterator<Block> {
-    private static final int MAX_WINDOW_BLOCKS = 256;
-    private static final long MAX_WINDOW_BYTES = 128 << 20;
+    /** The window grows as blocks are consumed, so that a scan that stops early wastes few requests. */
+    private static final int MIN_WINDOW_BLOCKS = 256;
 
-    private record PendingRead(Call<Block> call, int storedSize) {}
+    private static final int WINDOW_GROWTH_PER_BLOCK = 16;
+    private static final int MAX_WINDOW_BLOCKS = 4096;
+
+    /** A scan of 1 GB/s then continues while one store read takes a quarter of a second. */
+    private static final long MAX_WINDOW_BYTES = 256 << 20;
+
+    /** The blocks at the front of the window are decompressed in parallel, into this fraction of its size. */
+    private static final int DECOMPRESSED_SIZE_DIVISOR = 4;
+
+    private record PendingRead(BlockInfo block, Call<Block> call) {}
+
+    private record Decompression(BlockInfo block, Supplier<Block> result) {}
 
     private final Iterator<BlockInfo> blocks;
     private final Function<BlockInfo, Call<Block>> reader;
-    private final Queue<PendingRead> window = new ArrayDeque<>();
-    private final long maxWindowBytes =
-            Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
-    private long windowBytes;
+    private final Queue<PendingRead> reads = new ArrayDeque<>();
+    private final Queue<Decompression> decompressions = new ArrayDeque<>();
+    private final long maxWindowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
+    private int maxWindowBlocks = MIN_WINDOW_BLOCKS;
+    private long storedBytes;
+    private long uncompressedBytes;
 
     BlockScan(Iterator<BlockInfo> blocks, Function<BlockInfo, Call<Block>> reader) {
         this.blocks = blocks;
@@ -28,17 +42,23 @@ final class BlockScan extends AbstractIterator<Block> {
 
     @Override
     protected @Nullable Block computeNext() {
-        // Blocks stay compressed until they are returned, so their stored size bounds the memory.
-        while (window.size() < MAX_WINDOW_BLOCKS && windowBytes < maxWindowBytes && blocks.hasNext()) {
+        while (reads.size() + decompressions.size() < maxWindowBlocks && storedBytes < maxWindowBytes && blocks.hasNext()) {
             BlockInfo block = blocks.next();
-            window.add(new PendingRead(reader.apply(block), block.getStoredSize()));
-            windowBytes += block.getStoredSize();
+            reads.add(new PendingRead(block, reader.apply(block)));
+            storedBytes += block.getStoredSize();
         }
-        PendingRead read = window.poll();
-        if (read == null) {
+        while (uncompressedBytes < maxWindowBytes / DECOMPRESSED_SIZE_DIVISOR && !reads.isEmpty()) {
+            PendingRead read = reads.remove();
+            decompressions.add(new Decompression(read.block(), read.call().decodeAhead()));
+            uncompressedBytes += read.block().getUncompressedSize();
+        }
+        Decompression next = decompressions.poll();
+        if (next == null) {
             return endOfData();
         }
-        windowBytes -= read.storedSize();
-        return read.call().awaitResult();
+        storedBytes -= next.block().getStoredSize();
+        uncompressedBytes -= next.block().getUncompressedSize();
+maxWindowBlocks = Math.min(MAX_WINDOW_BLOCKS, maxWindowBlocks + WINDOW_GROWTH_PER_BLOCK);
+        return next.result().get();
     }
 }

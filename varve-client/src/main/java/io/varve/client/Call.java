@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.Response;
@@ -45,6 +47,14 @@ final class Call<T> {
         } catch (ExecutionException e) {
             throw new IllegalStateException("Response future failed", e);
         }
+    }
+
+    /** Decodes the response on the callback executor. The returned supplier is equivalent to {@link #awaitResult}. */
+    Supplier<T> decodeAhead() {
+        // A failure is not memoized, so the supplier's caller gets it too.
+        Supplier<T> result = Suppliers.memoize(this::awaitResult);
+        operation.getResponse().thenRunAsync(result::get, callbackExecutor);
+        return result;
     }
 
     /** Waits at most {@code timeout} for the call to end, in spite of interrupts, and ignores its result. */

@@ -22,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The net difference between two versions, in either order. Blocks are compared by id, and no block content is read.
- * Its methods block, and stream the block lists of both versions.
+ * Its methods block. After a short history without a restore they list only the changed blocks, and otherwise they
+ * stream the block lists of both versions.
  */
 public final class Diff {
-    private final Database database;
+    private static final int MAX_HISTORY_VERSIONS = 50_000;
+    private static final int MAX_HISTORY_REMOVALS = 200_000;
+
     private final Side from;
     private final Side to;
+
+    /** By table, or null if any block may differ. */
+    private final @Nullable Map<String, ChangedBlocks> changes;
 
     private record Side(Snapshot snapshot, Map<String, ByteString> metadataHashes) {
         static Side load(Snapshot snapshot) {
@@ -36,19 +42,12 @@ public final class Diff {
                     .forEach(table -> hashes.put(table.getName(), BlockCodec.hashContent(table.getMetadata())));
             return new Side(snapshot, hashes);
         }
-
-        PeekingIterator<BlockInfo> listBlocks(String table) {
-            return Iterators.peekingIterator(
-                    metadataHashes.containsKey(table)
-                            ? snapshot.listBlocks(table).iterator()
-                            : Collections.emptyIterator());
-        }
     }
 
     Diff(Database database, long fromVersion, long toVersion) {
-        this.database = database;
         this.from = Side.load(database.getSnapshot(fromVersion));
         this.to = Side.load(database.getSnapshot(toVersion));
+this.changes = readChanges(database, Math.min(fromVersion, toVersion), Math.max(fromVersion, toVersion));
     }
 
     /** Returns the tables that differ, in name order. */
@@ -68,8 +67,8 @@ public final class Diff {
                 "Neither version has a table '%s'",
                 table);
         return () -> new AbstractIterator<>() {
-            private final PeekingIterator<BlockInfo> before = from.listBlocks(table);
-            private final PeekingIterator<BlockInfo> after = to.listBlocks(table);
+            private final PeekingIterator<BlockInfo> before = listCandidateBlocks(from, table);
+            private final PeekingIterator<BlockInfo> after = listCandidateBlocks(to, table);
 
             @Override
             protected @Nullable BlockChange computeNext() {
@@ -85,25 +84,41 @@ public final class Diff {
         };
     }
 
-    /** A short, complete history without a restore names the changed tables, which saves listing the others. */
+    private static @Nullable Map<String, ChangedBlocks> readChanges(Database database, long minVersion, long maxVersion) {
+        if (maxVersion - minVersion > MAX_HISTORY_VERSIONS) {
+            return null;
+        }
+        Map<String, ChangedBlocks> changes = new HashMap<>();
+        long commitCount = 0;
+        long removalCount = 0;
+        for (VersionInfo version : database.listHistory(minVersion + 1, maxVersion)) {
+            for (VersionInfo.Change change : version.changes()) {
+                changes.computeIfAbsent(change.table(), table -> new ChangedBlocks()).addChange(change);
+                removalCount += change.removedBlockIds().size();
+            }
+            if (version.restoredVersion().isPresent() || removalCount > MAX_HISTORY_REMOVALS) {
+                return null;
+            }
+            commitCount++;
+        }
+        return commitCount == maxVersion - minVersion ? changes : null;
+    }
+
     private Set<String> findCandidateTables() {
         Set<String> tables = new TreeSet<>(from.metadataHashes().keySet());
         tables.addAll(to.metadataHashes().keySet());
-        long minVersion = Math.min(from.snapshot().getVersion(), to.snapshot().getVersion());
-        long maxVersion = Math.max(from.snapshot().getVersion(), to.snapshot().getVersion());
-        if (maxVersion - minVersion > Limits.MAX_PAGE_ENTRIES) {
-            return tables;
-        }
-        Set<String> changedTables = new HashSet<>();
-        long commitCount = 0;
-        for (VersionInfo version : database.listHistory(minVersion + 1, maxVersion)) {
-            commitCount += version.restoredVersion().isEmpty() ? 1 : 0;
-            version.changes().forEach(change -> changedTables.add(change.table()));
-        }
-        if (commitCount == maxVersion - minVersion) {
-            tables.retainAll(changedTables);
-        }
         return tables;
+    }
+
+    private PeekingIterator<BlockInfo> listCandidateBlocks(Side side, String table) {
+        if (!side.metadataHashes().containsKey(table)) {
+            return Iterators.peekingIterator(Collections.emptyIterator());
+        }
+        if (changes == null) {
+            return Iterators.peekingIterator(side.snapshot().listBlocks(table).iterator());
+        }
+        ChangedBlocks changed = changes.get(table);
+        return Iterators.peekingIterator(changed == null ? Collections.emptyIterator() : changed.listBlocks(side.snapshot(), table));
     }
 
     private TableDiff compareTable(String table) {

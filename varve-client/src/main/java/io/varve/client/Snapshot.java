@@ -48,8 +48,11 @@ public final class Snapshot {
 
     /** Lists the blocks of {@code table} in id order. */
     public Listing<BlockInfo> listBlocks(String table) {
-        return new Listing<>(
-                PageSources.listBlocks(database, newBlockQuery(table).build()));
+        return listBlocksFrom(table, 1);
+    }
+
+    Listing<BlockInfo> listBlocksFrom(String table, long minBlockId) {
+        return new Listing<>(PageSources.listBlocks(database, newBlockQuery(table).setAfterBlockId(minBlockId - 1).build()));
     }
 
     /** Returns the uncompressed, verified content of a block, or throws {@link NotFoundException}. */
@@ -63,7 +66,7 @@ public final class Snapshot {
                 .toFuture();
     }
 
-    /** Reads all blocks of {@code table} in id order, at most 256 blocks or 128 MiB ahead of the consumer. */
+    /** Reads all blocks of {@code table} in id order, at most 4,096 blocks or 256 MiB ahead of the consumer. */
     public Iterable<Block> scanBlocks(String table) {
         return scanBlocks(table, listBlocks(table));
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the state of a shard from the store, in bounded pages, while its leader may replace index files. */
 final class ShardScanner {
-    private static final int MAX_PAGE_ENTRIES = 2048;
+    private static final int MAX_PAGE_ENTRIES = 16_384;
     private static final long MAX_PAGE_BYTES = 16 << 20;
 
     /** Above every key: no name contains the byte 0xFF, and no number starts with it. */

@@ -154,6 +154,18 @@ public final class LogReplica {
         connectEarlySegments();
     }
 
+    /** Frees the entries after the checkpoint, unless a catch-up depends on them. Returns whether it did. */
+    public boolean tryDiscardTail() {
+        if (!catchUpBarrier.isIdle()) {
+            return false;
+        }
+        entries.clear();
+        earlySegments.clear();
+        index = null;
+        lastSegmentNanos = OptionalLong.empty();
+        return true;
+    }
+
     /** Returns whether a leader has recently sent segments, and none is missing. */
     boolean isStreaming() {
         return root != null

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Follows the chain, visiting slots in parallel batches of growing size. */
@@ -16,34 +17,49 @@ final class LogWalker {
 
     private final Function<LogPosition, CompletableFuture<Optional<LogEntry>>> visitor;
     private final boolean followsSeals;
+    private final Supplier<CompletableFuture<LogPosition>> checkpointReader;
     private final Walk walk;
     private final CompletableFuture<Walk> result = new CompletableFuture<>();
+    private long checkpointSequence;
 
     private LogWalker(
             LogPosition start,
             Function<LogPosition, CompletableFuture<Optional<LogEntry>>> visitor,
-            boolean followsSeals) {
+            boolean followsSeals,
+            Supplier<CompletableFuture<LogPosition>> checkpointReader) {
+        this.checkpointReader = checkpointReader;
         this.visitor = visitor;
         this.followsSeals = followsSeals;
         this.walk = new Walk(start, new ArrayList<>());
     }
 
-    /** Reads from {@code start} to the first empty slot. */
+    /**
+     * Reads from {@code start} to the first empty slot. Segments with blocks are never trimmed, so an old start could
+     * mean reading all history. The walk therefore also ends if the checkpoint is far ahead of it, and is then invalid (R6).
+     */
     static CompletableFuture<Walk> walkToGap(ShardLog log, LogPosition start) {
-        LogWalker walker = new LogWalker(start, log::readEntry, true);
+        LogWalker walker = new LogWalker(start, log::readEntry, true, log::readCheckpointPosition);
         walker.visitBatch(2);
         return walker.result;
     }
 
     /** Walks from {@code start} to the first seal, writing a seal into each empty slot of a batch. */
     static CompletableFuture<Walk> walkToSeal(SlotSealer sealer, LogPosition start, int batchSize) {
-        LogWalker walker = new LogWalker(start, sealer::sealSlot, false);
+        LogWalker walker =
+                new LogWalker(start, sealer::sealSlot, false, () -> CompletableFuture.completedFuture(start));
         walker.visitBatch(batchSize);
         return walker.result;
     }
 
     private void visitBatch(int batchSize) {
         LogPosition first = walk.getEnd();
+        if (checkpointSequence - first.sequence() > MAX_BATCH_SIZE) {
+            result.complete(walk);
+            return;
+        }
+        if (!walk.entries().isEmpty()) {
+            checkpointReader.get().thenAccept(checkpoint -> checkpointSequence = checkpoint.sequence());
+        }
         consumeEntry(
                 IntStream.range(0, batchSize)
                         .mapToObj(offset -> visitor.apply(first.advanceBy(offset)))

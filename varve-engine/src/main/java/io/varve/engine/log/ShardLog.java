@@ -40,10 +40,17 @@ public record ShardLog(StoreClient store, int shard) {
 
     /** Reads the epoch that the root names, without its list of index files. */
     public CompletableFuture<EpochId> readRootEpoch() {
+        return readRootFooter().thenApply(footer -> EpochId.fromMessage(footer.getEpoch()));
+    }
+
+    CompletableFuture<LogPosition> readCheckpointPosition() {
+        return readRootFooter().thenApply(footer -> LogPosition.fromMessage(footer.getCheckpoint()));
+    }
+
+    private CompletableFuture<RootFooter> readRootFooter() {
         return store.readFooter(getRootKey(), ROOT_SUFFIX_BYTES, Urgency.FOREGROUND)
                 .thenApply(footer -> footer.orElseThrow(() -> new MissingObjectException(getRootKey())))
-                .thenApply(footer -> EpochId.fromMessage(
-                        footer.parse(ObjectType.ROOT, RootFooter.parser()).getEpoch()));
+                .thenApply(footer -> footer.parse(ObjectType.ROOT, RootFooter.parser()));
     }
 
     /** Creates the initial root unless a root exists. */

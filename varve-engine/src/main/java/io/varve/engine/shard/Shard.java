@@ -42,6 +42,10 @@ public final class Shard {
     private static final long STORE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    /** Longer than the checkpoint interval of a quiet shard, so that a standby keeps its tail. */
+    private static final long REPLICA_IDLE_NANOS = TimeUnit.SECONDS.toNanos(45);
+
     private static final long MAX_WAITING_BYTES = 64 << 20;
 
     private final ShardContext context;
@@ -57,6 +61,8 @@ public final class Shard {
     private volatile @Nullable Leader leader;
     private @Nullable CompletableFuture<Leadership> takeover;
     private @Nullable CompletableFuture<Void> drain;
+    private long replicaUseCount;
+    private boolean isDiscardScheduled;
 
     public Shard(ShardContext context, int shard, ShardListener listener) {
         this.context = context;
@@ -140,6 +146,7 @@ public final class Shard {
         eventLoop.execute(() -> {
             ReplicationUpdate update =
                     ObjectFormat.parseMessage("update of shard " + log.shard(), bytes, ReplicationUpdate.parser());
+            recordReplicaUse();
             replica.applyUpdate(update);
             if (update.hasRoot()) {
                 replica.getIndex().warmCache();
@@ -219,7 +226,28 @@ public final class Shard {
     }
 
     private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {
-        return CompletableFuture.supplyAsync(call, eventLoop).thenCompose(Function.identity());
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            recordReplicaUse();
+                            return call.get();
+                        },
+                        eventLoop)
+                .thenCompose(Function.identity());
+    }
+
+    /** A past reader, standby or leader would otherwise hold the log tail and a memory table of the shard forever. */
+    private void recordReplicaUse() {
+        long useCount = ++replicaUseCount;
+        if (isDiscardScheduled) {
+            return;
+        }
+        isDiscardScheduled = true;
+        eventLoop.schedule(REPLICA_IDLE_NANOS, () -> {
+            isDiscardScheduled = false;
+            if (leader == null && (useCount != replicaUseCount || takeover != null || !replica.tryDiscardTail())) {
+                recordReplicaUse();
+            }
+        });
     }
 
     private static Leadership describeLeadership(Root root) {
@@ -246,6 +274,7 @@ public final class Shard {
             CompletableFuture<Void> finishedDrain = drain;
             leader = null;
             drain = null;
+            recordReplicaUse();
             if (ended != null) {
                 ended.close();
             }

@@ -9,6 +9,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ final class ScriptedStore implements ObjectStore {
     private final List<Runnable> heldRequests = new ArrayList<>();
     private Predicate<String> isHeld = request -> false;
     private UnaryOperator<WriteResult> replyMapper = UnaryOperator.identity();
+    private Duration fixedLatency;
     private int requestCount;
     private long byteCount;
     private long indexByteCount;
@@ -43,6 +45,11 @@ final class ScriptedStore implements ObjectStore {
         isHeld = request -> false;
         heldRequests.forEach(environment::execute);
         heldRequests.clear();
+    }
+
+    /** Makes elapsed virtual time count sequential round trips. */
+    void setFixedLatency(Duration latency) {
+        fixedLatency = latency;
     }
 
     void mapWriteReplies(UnaryOperator<WriteResult> mapper) {
@@ -103,7 +110,11 @@ final class ScriptedStore implements ObjectStore {
             heldRequests.add(delivery);
         } else {
             environment.schedule(
-                    TimeUnit.MILLISECONDS.toNanos(environment.getRandom().nextInt(10, 60)), delivery);
+                    fixedLatency != null
+                            ? fixedLatency.toNanos()
+                            : TimeUnit.MILLISECONDS.toNanos(
+                                    environment.getRandom().nextInt(10, 60)),
+                    delivery);
         }
         return reply;
     }

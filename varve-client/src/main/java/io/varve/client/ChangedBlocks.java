@@ -1,0 +1,43 @@
+package io.varve.client;
+
+import java.util.Iterator;
+import io.varve.protocol.Limits;
+import java.util.List;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+
+/** The block ids of one table that a sequence of commits added or removed. */
+final class ChangedBlocks {
+    private final NavigableSet<Long> removedIds = new TreeSet<>();
+
+    /** Any block from this id on may have changed. */
+    private long minAddedId = Long.MAX_VALUE;
+
+    void addChange(VersionInfo.Change change) {
+        removedIds.addAll(change.removedBlockIds());
+        minAddedId = change.truncated() || change.dropped() ? 1 : Math.min(minAddedId, change.firstBlockId());
+    }
+
+    /** Lists the changed blocks that {@code snapshot} has, in id order. */
+    Iterator<BlockInfo> listBlocks(Snapshot snapshot, String table) {
+        NavigableSet<Long> ids = removedIds.headSet(minAddedId, false);
+        Iterator<Iterator<BlockInfo>> pages = new AbstractIterator<>() {
+            private long minId;
+
+            @Override
+            protected @Nullable Iterator<BlockInfo> computeNext() {
+                Long firstId = ids.ceiling(minId);
+                if (firstId == null) {
+                    return endOfData();
+                }
+                List<BlockInfo> page = snapshot.listBlocksFrom(table, firstId).limit(Limits.MAX_PAGE_ENTRIES).toList();
+                minId = page.isEmpty() ? Long.MAX_VALUE : page.get(page.size() - 1).getId() + 1;
+                return page.stream().filter(block -> ids.contains(block.getId())).iterator();
+            }
+        };
+        return Iterators.concat(Iterators.concat(pages), snapshot.listBlocksFrom(table, minAddedId).iterator());
+    }
+}

@@ -1,0 +1,159 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
+import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Store requests and sequential round trips must not grow with the number of databases or versions. */
+class SizeAndAgeTest {
+    private static final Duration ROUND_TRIP = Duration.ofMillis(20);
+
+    private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
+
+    @Test
+    void idleDatabasesCostNoStoreRequests() {
+        // What remains is the shard's own maintenance, about one request a minute.
+        assertThat(countIdleRequests(120_000)).isLessThanOrEqualTo(countIdleRequests(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6_000, 60_000})
+    void anyVersionOpensInFourRoundTripsWithAnEmptyIndexCache(int versionCount) {
+        TestNode leader = fixture.startLeaderWithDatabase();
+        executeMutations(fixture, leader, versionCount, index -> fixture.newCommit("block"));
+        fixture.environment.runFor(Duration.ofMinutes(2));
+        for (long version : List.of(1, versionCount / 3, versionCount)) {
+            TestNode reader = startFixedLatencyNode();
+            // A new reader first reads the root, a quiet log in one or two batches, and the root again.
+            assertThat(countRoundTrips(() -> reader.readFromStore(newSnapshotRead(version))))
+                    .isLessThanOrEqualTo(4 + 2);
+
+            TestNode successor = startFixedLatencyNode();
+            fixture.environment.await(successor.startTakeover());
+            long snapshotCount = countRoundTrips(() -> successor.execute(newSnapshotRead(version)));
+            long firstPageCount = countRoundTrips(() -> successor.execute(fixture.newRequest()
+                    .setListBlocks(ListBlocks.newBuilder()
+                            .setTable(ShardFixture.TABLE)
+                            .setVersion(version)
+                            .setLimit(100))));
+            assertThat(snapshotCount).isEqualTo(2);
+            assertThat(snapshotCount + firstPageCount).isLessThanOrEqualTo(4);
+            fixture.environment.runFor(Duration.ofMinutes(2));
+        }
+    }
+
+    @Test
+    void outdatedReaderSkipsToTheCheckpoint() {
+        TestNode leader = fixture.startLeaderWithDatabase();
+        TestNode reader = fixture.startNode();
+        assertThat(reader.readLatestVersion()).isZero();
+        int versionCount = 800;
+        for (int count = 0; count < versionCount; count++) {
+            leader.execute(fixture.newCommit("block"));
+        }
+        int startCount = reader.connection.getRequestCount();
+
+        assertThat(reader.readLatestVersion()).isEqualTo(versionCount);
+        assertThat(reader.connection.getRequestCount() - startCount).isLessThan(versionCount / 2);
+    }
+
+    @Test
+    void idleReaderDiscardsTheLogTail() {
+        TestNode leader = fixture.startLeaderWithDatabase();
+        int versionCount = 20;
+        for (int count = 0; count < versionCount; count++) {
+            leader.execute(fixture.newCommit("block"));
+        }
+        fixture.environment.await(leader.shard.stepDown());
+        TestNode reader = fixture.startNode();
+        reader.readLatestVersion();
+
+        assertThat(countReadRequestsAfter(Duration.ofSeconds(10), reader, versionCount))
+                .isLessThan(versionCount / 2);
+        assertThat(countReadRequestsAfter(Duration.ofMinutes(2), reader, versionCount))
+                .isGreaterThan(versionCount);
+    }
+
+    @Test
+    void fsckReadsAdjacentBlocksTogether() {
+        int blockCount = 20_000;
+        executeMutations(fixture, fixture.startLeaderWithDatabase(), blockCount, index -> fixture.newCommit("block"));
+        ScriptedStore connection = fixture.startNode().connection;
+
+        FsckReport report = fixture.environment.await(Fsck.checkStore(connection, fixture.environment));
+
+        assertThat(report.blockCount()).isEqualTo(blockCount);
+        assertThat(connection.getRequestCount()).isLessThan(blockCount / 20);
+    }
+
+    private int countReadRequestsAfter(Duration idleTime, TestNode reader, long expectedVersion) {
+        fixture.environment.runFor(idleTime);
+        int startCount = reader.connection.getRequestCount();
+        assertThat(reader.readLatestVersion()).isEqualTo(expectedVersion);
+        return reader.connection.getRequestCount() - startCount;
+    }
+
+    private static int countIdleRequests(int databaseCount) {
+        ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
+        TestNode leader = fixture.startLeader();
+        executeMutations(
+                fixture,
+                leader,
+                databaseCount,
+                index -> fixture.newRequest()
+                        .setDatabase("tenant-" + index)
+                        .setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        fixture.environment.runFor(Duration.ofMinutes(30));
+        int startCount = leader.connection.getRequestCount();
+        fixture.environment.runFor(Duration.ofMinutes(90));
+        assertThat(leader.shard.getStatus().isLeader()).isTrue();
+        return leader.connection.getRequestCount() - startCount;
+    }
+
+    private static void executeMutations(
+            ShardFixture fixture, TestNode leader, int count, IntFunction<Request.Builder> requestFactory) {
+        int batchSize = 1000;
+        for (int start = 0; start < count; start += batchSize) {
+            List<CompletableFuture<Response>> replies = IntStream.range(start, Math.min(count, start + batchSize))
+                    .mapToObj(index -> leader.shard.executeAsLeader(
+                            requestFactory.apply(index).build()))
+                    .toList();
+            assertThat(fixture.environment.await(Futures.collectResults(replies)))
+                    .allMatch(Response::hasReceipt);
+        }
+    }
+
+    private TestNode startFixedLatencyNode() {
+        TestNode node = fixture.startNode();
+        node.connection.setFixedLatency(ROUND_TRIP);
+        return node;
+    }
+
+    private Request.Builder newSnapshotRead(long version) {
+        return fixture.newRequest().setGetSnapshot(GetSnapshot.newBuilder().setVersion(version));
+    }
+
+    private long countRoundTrips(Supplier<Response> read) {
+        long startNanos = fixture.environment.nanoTime();
+        Response response = read.get();
+        assertThat(response.hasFailure()).as("%s", response).isFalse();
+        return (fixture.environment.nanoTime() - startNanos) / ROUND_TRIP.toNanos();
+    }
+}
