@@ -19,7 +19,11 @@ import picocli.CommandLine.ScopeType;
             BlocksWorkload.class,
             PeakWorkload.class,
             FailoverWorkload.class,
-            ImportWorkload.class, ReadWorkload.class, AgedWorkload.class, IndexWorkload.class, SoakWorkload.class,
+            ImportWorkload.class,
+            ReadWorkload.class,
+            AgedWorkload.class,
+            IndexWorkload.class,
+            SoakWorkload.class,
             MergeCommand.class
         })
 public final class BenchCommand {

@@ -1,27 +1,30 @@
 package io.varve.bench;
-import io.varve.bench.run.Scenario;
 
-import java.util.ArrayList;
-import io.varve.bench.run.Deployment;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.varve.bench.run.IndexStatistics;
-import java.util.List;
-import io.varve.cluster.LocalCluster;
-import io.varve.bench.run.NodeMemory;
-import org.jspecify.annotations.Nullable;
-import io.varve.storage.ObjectStore;
-import io.varve.bench.load.OperationLog;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.varve.bench.report.Report;
-import io.varve.bench.load.RunClock;
-import io.varve.cluster.ServerProcess;
-import java.io.UncheckedIOException;
-import io.varve.bench.load.Window;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import io.varve.bench.load.OperationLog;
+import io.varve.bench.load.RunClock;
+import io.varve.bench.load.Window;
+import io.varve.bench.report.Report;
+import io.varve.bench.run.Deployment;
+import io.varve.bench.run.IndexStatistics;
+import io.varve.bench.run.NodeMemory;
+import io.varve.bench.run.Scenario;
+import io.varve.cluster.LocalCluster;
+import io.varve.cluster.ServerProcess;
+import io.varve.storage.ObjectStore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples memory and indexes, with one fault after each sample. Only the last node is ever restarted, so a leak
@@ -58,15 +61,14 @@ final class SoakScenario implements Scenario {
         List<ServerProcess> nodes = cluster.getNodes();
         checkArgument(nodes.size() >= 2, "--nodes is %s; soak needs at least 2", nodes.size());
         List<ServerProcess> longLivedNodes = nodes.subList(0, nodes.size() - 1);
+        Iterator<Signal> signals = Iterators.cycle(Signal.values());
+        Iterator<ServerProcess> pausedNodes = Iterators.cycle(longLivedNodes);
         try (ObjectStore store = cluster.openStore()) {
             for (long micros = window.startMicros(); window.contains(micros); micros += SAMPLE_INTERVAL_MICROS) {
                 clock.waitUntil(micros);
-                int index = samples.size();
                 recordSample((micros - window.startMicros()) / 1_000_000, longLivedNodes, store);
-                Signal signal = Signal.values()[index % Signal.values().length];
-                ServerProcess node = signal == Signal.SIGSTOP
-                        ? longLivedNodes.get(index / Signal.values().length % longLivedNodes.size())
-                        : nodes.get(nodes.size() - 1);
+                Signal signal = signals.next();
+                ServerProcess node = signal == Signal.SIGSTOP ? pausedNodes.next() : nodes.get(nodes.size() - 1);
                 signal.stopNode(node, () -> clock.waitUntil(clock.getMicros() + OUTAGE_MICROS));
             }
         }
@@ -84,8 +86,18 @@ final class SoakScenario implements Scenario {
         List<NodeMemory> memories = nodes.stream().map(NodeMemory::measureNode).toList();
         Report sample = new Report()
                 .put("seconds", seconds)
-                .put("live_heap_mib", memories.stream().mapToDouble(NodeMemory::liveHeapMib).max().orElseThrow())
-                .put("resident_mib", memories.stream().mapToDouble(NodeMemory::residentMib).max().orElseThrow())
+                .put(
+                        "live_heap_mib",
+                        memories.stream()
+                                .mapToDouble(NodeMemory::liveHeapMib)
+                                .max()
+                                .orElseThrow())
+                .put(
+                        "resident_mib",
+                        memories.stream()
+                                .mapToDouble(NodeMemory::residentMib)
+                                .max()
+                                .orElseThrow())
                 .putAll(IndexStatistics.measureIndexes(store));
         samples.add(sample);
         progress.println(sample.toJson());
@@ -100,7 +112,12 @@ final class SoakScenario implements Scenario {
     private static Report summarizePeriod(List<Report> period) {
         Report maxima = new Report();
         for (String name : List.of("seconds", "live_heap_mib", "resident_mib", "max_run_count", "index_mib")) {
-            maxima.put(name, period.stream().mapToDouble(sample -> sample.getNumber(name)).max().orElseThrow());
+            maxima.put(
+                    name,
+                    period.stream()
+                            .mapToDouble(sample -> sample.getNumber(name))
+                            .max()
+                            .orElseThrow());
         }
         return maxima;
     }

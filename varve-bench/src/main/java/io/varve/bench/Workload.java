@@ -28,7 +28,8 @@ abstract class Workload extends ReportCommand {
 
     /** Returns one shard's share of {@code fleet}, for a workload whose scenario sends the requests of interest. */
     final LoadSpec createBackgroundSpec(BenchOptions options) {
-        return options.createSpec(options.overrideTraffic(FleetWorkload.TRAFFIC.withRate(1250)), 1, getDefaultDuration());
+        return options.createSpec(
+                options.overrideTraffic(FleetWorkload.TRAFFIC.withRate(1250)), 1, getDefaultDuration());
     }
 
     final Report runTraffic(BenchOptions options, Traffic traffic) throws IOException {

@@ -58,6 +58,16 @@ class BenchCommandTest {
     }
 
     @Test
+    void measuresReadsAndScans() throws IOException {
+        Report report = runBench(
+                "read --scan-mib 32 --databases 10 --nodes 1 --shards 2 --store-profile none --node-jvm-option=-Xms128m"
+                        + SMALL_LOAD);
+
+        assertThat(report.getNumber("latest_to_get_p99_ratio")).isPositive();
+        assertThat(report.toJson()).containsPattern("\"cold_stored_gb_per_second\":[0-9]");
+    }
+
+    @Test
     void usesRunningClusterAndRefusesExistingDatabases(@TempDir Path directory) throws IOException {
         try (NodeServer node = NodeServer.start(
                 new MemoryObjectStore(),
@@ -85,6 +95,9 @@ class BenchCommandTest {
         "hot --block-size 5000000, Block sizes are 5000000",
         "peak --rate 1e9, above the limit",
         "peak --histogram file, add --rate",
+        "aged --versions 5, expected 10000 to",
+        "index --blocks 5, multiple of 1000000",
+        "read --scan-mib 0, expected 32 to",
         "failover --duration 2s, at least 9 s",
         "hot --nodes 2 --endpoints unused, exclude --endpoints"
     })

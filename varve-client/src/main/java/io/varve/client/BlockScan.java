@@ -1,12 +1,12 @@
 package io.varve.client;
 
-import java.util.ArrayDeque;
-import java.util.function.Function;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.function.Supplier;
 import com.google.common.collect.AbstractIterator;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads blocks ahead of the consumer, within a bounded window, and returns them in order. */
 final class BlockScan extends AbstractIterator<Block> {
@@ -30,7 +30,8 @@ final class BlockScan extends AbstractIterator<Block> {
     private final Function<BlockInfo, Call<Block>> reader;
     private final Queue<PendingRead> reads = new ArrayDeque<>();
     private final Queue<Decompression> decompressions = new ArrayDeque<>();
-    private final long maxWindowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
+    private final long maxWindowBytes =
+            Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
     private int maxWindowBlocks = MIN_WINDOW_BLOCKS;
     private long storedBytes;
     private long uncompressedBytes;
@@ -42,7 +43,9 @@ final class BlockScan extends AbstractIterator<Block> {
 
     @Override
     protected @Nullable Block computeNext() {
-        while (reads.size() + decompressions.size() < maxWindowBlocks && storedBytes < maxWindowBytes && blocks.hasNext()) {
+        while (reads.size() + decompressions.size() < maxWindowBlocks
+                && storedBytes < maxWindowBytes
+                && blocks.hasNext()) {
             BlockInfo block = blocks.next();
             reads.add(new PendingRead(block, reader.apply(block)));
             storedBytes += block.getStoredSize();
@@ -58,7 +61,7 @@ final class BlockScan extends AbstractIterator<Block> {
         }
         storedBytes -= next.block().getStoredSize();
         uncompressedBytes -= next.block().getUncompressedSize();
-maxWindowBlocks = Math.min(MAX_WINDOW_BLOCKS, maxWindowBlocks + WINDOW_GROWTH_PER_BLOCK);
+        maxWindowBlocks = Math.min(MAX_WINDOW_BLOCKS, maxWindowBlocks + WINDOW_GROWTH_PER_BLOCK);
         return next.result().get();
     }
 }

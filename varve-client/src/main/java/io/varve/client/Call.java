@@ -1,6 +1,5 @@
 package io.varve.client;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.protocol.v1.Failure;
@@ -12,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A started read or mutation, from which the blocking and the asynchronous form of a method take their result. */
 final class Call<T> {
@@ -53,7 +53,7 @@ final class Call<T> {
     Supplier<T> decodeAhead() {
         // A failure is not memoized, so the supplier's caller gets it too.
         Supplier<T> result = Suppliers.memoize(this::awaitResult);
-        operation.getResponse().thenRunAsync(result::get, callbackExecutor);
+        operation.getResponse().thenApplyAsync(ignored -> result.get(), callbackExecutor);
         return result;
     }
 

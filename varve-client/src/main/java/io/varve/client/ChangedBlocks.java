@@ -1,13 +1,13 @@
 package io.varve.client;
 
-import java.util.Iterator;
-import io.varve.protocol.Limits;
-import java.util.List;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import io.varve.protocol.Limits;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The block ids of one table that a sequence of commits added or removed. */
 final class ChangedBlocks {
@@ -33,11 +33,19 @@ final class ChangedBlocks {
                 if (firstId == null) {
                     return endOfData();
                 }
-                List<BlockInfo> page = snapshot.listBlocksFrom(table, firstId).limit(Limits.MAX_PAGE_ENTRIES).toList();
-                minId = page.isEmpty() ? Long.MAX_VALUE : page.get(page.size() - 1).getId() + 1;
-                return page.stream().filter(block -> ids.contains(block.getId())).iterator();
+                List<BlockInfo> page = snapshot.listBlocksFrom(table, firstId)
+                        .limit(Limits.MAX_PAGE_ENTRIES)
+                        .toList();
+                minId = page.isEmpty()
+                        ? Long.MAX_VALUE
+                        : page.get(page.size() - 1).getId() + 1;
+                return page.stream()
+                        .filter(block -> ids.contains(block.getId()))
+                        .iterator();
             }
         };
-        return Iterators.concat(Iterators.concat(pages), snapshot.listBlocksFrom(table, minAddedId).iterator());
+        return Iterators.concat(
+                Iterators.concat(pages),
+                snapshot.listBlocksFrom(table, minAddedId).iterator());
     }
 }

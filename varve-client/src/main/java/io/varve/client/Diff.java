@@ -8,10 +8,8 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
-import io.varve.protocol.Limits;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -47,7 +45,7 @@ public final class Diff {
     Diff(Database database, long fromVersion, long toVersion) {
         this.from = Side.load(database.getSnapshot(fromVersion));
         this.to = Side.load(database.getSnapshot(toVersion));
-this.changes = readChanges(database, Math.min(fromVersion, toVersion), Math.max(fromVersion, toVersion));
+        this.changes = readChanges(database, Math.min(fromVersion, toVersion), Math.max(fromVersion, toVersion));
     }
 
     /** Returns the tables that differ, in name order. */
@@ -84,7 +82,8 @@ this.changes = readChanges(database, Math.min(fromVersion, toVersion), Math.max(
         };
     }
 
-    private static @Nullable Map<String, ChangedBlocks> readChanges(Database database, long minVersion, long maxVersion) {
+    private static @Nullable Map<String, ChangedBlocks> readChanges(
+            Database database, long minVersion, long maxVersion) {
         if (maxVersion - minVersion > MAX_HISTORY_VERSIONS) {
             return null;
         }
@@ -93,7 +92,8 @@ this.changes = readChanges(database, Math.min(fromVersion, toVersion), Math.max(
         long removalCount = 0;
         for (VersionInfo version : database.listHistory(minVersion + 1, maxVersion)) {
             for (VersionInfo.Change change : version.changes()) {
-                changes.computeIfAbsent(change.table(), table -> new ChangedBlocks()).addChange(change);
+                changes.computeIfAbsent(change.table(), table -> new ChangedBlocks())
+                        .addChange(change);
                 removalCount += change.removedBlockIds().size();
             }
             if (version.restoredVersion().isPresent() || removalCount > MAX_HISTORY_REMOVALS) {
@@ -118,7 +118,8 @@ this.changes = readChanges(database, Math.min(fromVersion, toVersion), Math.max(
             return Iterators.peekingIterator(side.snapshot().listBlocks(table).iterator());
         }
         ChangedBlocks changed = changes.get(table);
-        return Iterators.peekingIterator(changed == null ? Collections.emptyIterator() : changed.listBlocks(side.snapshot(), table));
+        return Iterators.peekingIterator(
+                changed == null ? Collections.emptyIterator() : changed.listBlocks(side.snapshot(), table));
     }
 
     private TableDiff compareTable(String table) {

@@ -52,7 +52,8 @@ public final class Snapshot {
     }
 
     Listing<BlockInfo> listBlocksFrom(String table, long minBlockId) {
-        return new Listing<>(PageSources.listBlocks(database, newBlockQuery(table).setAfterBlockId(minBlockId - 1).build()));
+        return new Listing<>(PageSources.listBlocks(
+                database, newBlockQuery(table).setAfterBlockId(minBlockId - 1).build()));
     }
 
     /** Returns the uncompressed, verified content of a block, or throws {@link NotFoundException}. */

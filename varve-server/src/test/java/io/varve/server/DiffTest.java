@@ -1,23 +1,24 @@
 package io.varve.server;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
 import io.varve.client.BlockInfo;
-import java.util.stream.Collectors;
 import io.varve.client.CommitBuilder;
+import io.varve.client.Database;
 import io.varve.client.Diff;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.varve.client.Snapshot;
+import io.varve.client.TableDiff;
 import java.nio.file.Path;
-import java.util.random.RandomGenerator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import io.varve.client.TableDiff;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.google.common.collect.Sets;
-import io.varve.client.Database;
-import io.varve.client.Snapshot;
+import org.junit.jupiter.api.io.TempDir;
 
 class DiffTest {
     private static final List<String> TABLES = List.of("events", "users");
@@ -26,7 +27,8 @@ class DiffTest {
     @Test
     void equalsTheDifferenceOfTheBlockLists(@TempDir Path directory) {
         RandomGenerator random = new SplittableRandom(1);
-        try (EmbeddedVarve varve = EmbeddedVarve.open(directory, NodeOptions.builder().shardCount(1).build())) {
+        try (EmbeddedVarve varve = EmbeddedVarve.open(
+                directory, NodeOptions.builder().shardCount(1).build())) {
             varve.getClient().createDatabase("acme");
             Database database = varve.getClient().getDatabase("acme");
             for (int version = 0; version < VERSION_COUNT; version++) {
@@ -61,7 +63,8 @@ class DiffTest {
 
     private static void verifyDiff(Database database, int from, int to) {
         Diff diff = database.diff(from, to);
-        List<String> changedTables = diff.listTables().stream().map(TableDiff::table).toList();
+        List<String> changedTables =
+                diff.listTables().stream().map(TableDiff::table).toList();
         for (String table : TABLES) {
             Set<Long> before = listIds(database.getSnapshot(from), table);
             Set<Long> after = listIds(database.getSnapshot(to), table);
@@ -71,9 +74,13 @@ class DiffTest {
                     .toList();
             List<Long> actual = new ArrayList<>();
             if (changedTables.contains(table)) {
-                diff.listBlocks(table).forEach(change -> actual.add((change.added() ? 1 : -1) * change.block().getId()));
+                diff.listBlocks(table)
+                        .forEach(change -> actual.add(
+                                (change.added() ? 1 : -1) * change.block().getId()));
             }
-            assertThat(actual).as("table %s from version %s to %s", table, from, to).isEqualTo(expected);
+            assertThat(actual)
+                    .as("table %s from version %s to %s", table, from, to)
+                    .isEqualTo(expected);
         }
     }
 

@@ -104,8 +104,8 @@ public final class WorkerGroup implements AutoCloseable {
                 "-Xms" + heapMib + "m",
                 "-Xmx" + heapMib + "m",
                 // The operation log doubles up to 2 GiB, and the default limit is the heap size.
-"-XX:MaxDirectMemorySize=8g",
-"-XX:+AlwaysPreTouch",
+                "-XX:MaxDirectMemorySize=8g",
+                "-XX:+AlwaysPreTouch",
                 "-XX:+IgnoreUnrecognizedVMOptions",
                 "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + processorCount);

@@ -61,6 +61,12 @@ final class ClusterOptions {
     boolean hasOverlapConflicts;
 
     @Option(
+            names = "--store-on-disk",
+            scope = INHERIT,
+            description = "Keeps the simulator's objects on disk instead of in memory.")
+    boolean isStoreOnDisk;
+
+    @Option(
             names = "--node-jvm-option",
             scope = INHERIT,
             paramLabel = "OPTION",
@@ -96,10 +102,11 @@ final class ClusterOptions {
                                 .toList())
                 .nodeArguments(nodeArguments)
                 .secured(isSecured)
+                .durableStore(isStoreOnDisk)
                 .simulatorArguments(List.of(
                         "--seed=" + spec.seed(),
                         "--latency-multiplier=" + latencyMultiplier,
-                        "--preallocate-mib=" + Math.min(storeMib, MEMORY_MIB / 4)));
+                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : Math.min(storeMib, MEMORY_MIB / 4))));
     }
 
     void injectFaults(SimulatorControl simulator) {
@@ -118,6 +125,7 @@ final class ClusterOptions {
                 .put("shard_count", shardCount)
                 .put("tls", isSecured)
                 .put("store_profile", profileName)
+                .put("store_on_disk", isStoreOnDisk)
                 .put("store_latency_multiplier", latencyMultiplier)
                 .put("store_slow_periods", hasSlowPeriods)
                 .put("store_overlap_conflicts", hasOverlapConflicts)

@@ -46,7 +46,6 @@ public final class LoadRun {
     private static final int REFERENCE_WRITES_PER_SECOND =
             Math.min(2000, 125 * Runtime.getRuntime().availableProcessors());
 
-
     private final BenchOptions options;
     private final LoadSpec spec;
     private final Scenario scenario;
@@ -60,8 +59,8 @@ public final class LoadRun {
         this.options = options;
         this.spec = spec;
         this.scenario = scenario;
-int referenceRate = Math.min(REFERENCE_WRITES_PER_SECOND, scenario.getMaxReferenceRate());
-this.referenceTraffic = new Traffic(referenceRate, 0.5, 1, BlockSizes.ofFixed(4096), 0, 0, false);
+        int referenceRate = Math.min(REFERENCE_WRITES_PER_SECOND, scenario.getMaxReferenceRate());
+        this.referenceTraffic = new Traffic(referenceRate, 0.5, 1, BlockSizes.ofFixed(4096), 0, 0, false);
         this.progress = progress;
         this.directory = options.directory == null
                 ? Files.createTempDirectory("varve-bench-")
@@ -98,7 +97,7 @@ this.referenceTraffic = new Traffic(referenceRate, 0.5, 1, BlockSizes.ofFixed(40
                     IntStream.range(0, spec.traffic().databaseCount()).mapToObj(spec::getDatabaseName));
             scenario.prepareRun(deployment, directory);
             Measurement measurement = measureLoad(deployment);
-scenario.runAfterLoad(deployment);
+            scenario.runAfterLoad(deployment);
             Report memory = NodeMemory.measureNodes(
                     deployment.findLocalCluster().map(LocalCluster::getNodes).orElse(List.of()));
             deployment.killLocalNodes();

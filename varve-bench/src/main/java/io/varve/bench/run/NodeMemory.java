@@ -1,13 +1,13 @@
 package io.varve.bench.run;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import io.varve.bench.report.Report;
 import io.varve.cluster.ServerProcess;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,8 +39,18 @@ public record NodeMemory(double liveHeapMib, double residentMib, double peakResi
     public static Report measureNodes(List<ServerProcess> nodes) {
         List<NodeMemory> samples = nodes.stream().map(NodeMemory::measureNode).toList();
         return new Report()
-                .put("node_peak_resident_mib", samples.stream().mapToDouble(NodeMemory::peakResidentMib).max().orElse(Double.NaN))
-                .put("node_live_heap_mib", samples.stream().mapToDouble(NodeMemory::liveHeapMib).max().orElse(Double.NaN));
+                .put(
+                        "node_peak_resident_mib",
+                        samples.stream()
+                                .mapToDouble(NodeMemory::peakResidentMib)
+                                .max()
+                                .orElse(Double.NaN))
+                .put(
+                        "node_live_heap_mib",
+                        samples.stream()
+                                .mapToDouble(NodeMemory::liveHeapMib)
+                                .max()
+                                .orElse(Double.NaN));
     }
 
     private static String readClassHistogram(String pid) throws IOException {

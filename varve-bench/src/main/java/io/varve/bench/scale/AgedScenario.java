@@ -1,25 +1,26 @@
 package io.varve.bench.scale;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.math.Quantiles;
+import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.OperationLog;
+import io.varve.bench.load.RunClock;
+import io.varve.bench.report.Report;
 import io.varve.bench.run.Deployment;
 import io.varve.bench.run.IndexStatistics;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.varve.bench.run.LoadRun;
-import io.varve.bench.load.LoadSpec;
-import io.varve.cluster.LocalCluster;
 import io.varve.bench.run.NodeMemory;
-import io.varve.storage.ObjectStore;
-import io.varve.bench.load.OperationLog;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.varve.bench.report.Report;
-import io.varve.protocol.Requests;
-import io.varve.bench.load.RunClock;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.math.Quantiles;
 import io.varve.bench.run.Scenario;
+import io.varve.cluster.LocalCluster;
+import io.varve.protocol.Requests;
+import io.varve.storage.ObjectStore;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Compares an old database with a new one on another shard, then measures every operation on the old one. */
 public final class AgedScenario implements Scenario {
@@ -39,7 +40,10 @@ public final class AgedScenario implements Scenario {
     public AgedScenario(LoadSpec spec, int versionCount, PrintWriter progress) {
         checkArgument(
                 versionCount >= OperationSuite.LISTED_ENTRY_COUNT && versionCount <= 10 * REAL_VERSION_COUNT,
-                "--versions is %s; expected %s to %s", versionCount, OperationSuite.LISTED_ENTRY_COUNT, 10 * REAL_VERSION_COUNT);
+                "--versions is %s; expected %s to %s",
+                versionCount,
+                OperationSuite.LISTED_ENTRY_COUNT,
+                10 * REAL_VERSION_COUNT);
         this.spec = spec;
         this.versionCount = versionCount;
         this.progress = progress;
@@ -73,7 +77,10 @@ public final class AgedScenario implements Scenario {
         // Both databases get their load at once, so that a disturbance of the machine affects both.
         subjects.stream()
                 .map(subject -> LoadRun.runInThread(() -> Calls.runOpenLoop(
-                                clock, spec.window(), spec.traffic().commitsPerSecond(), subject.database()::commitBlock)
+                                clock,
+                                spec.window(),
+                                spec.traffic().commitsPerSecond(),
+                                subject.database()::commitBlock)
                         .toReport(subject.label() + "_commit")))
                 .toList()
                 .forEach(latencies -> report.putAll(latencies.join()));
@@ -87,7 +94,8 @@ public final class AgedScenario implements Scenario {
         progress.println("Killing the leader of each database " + TAKEOVER_COUNT + " times");
         for (int count = 0; count < TAKEOVER_COUNT; count++) {
             for (Subject subject : subjects) {
-                subject.takeoverMillis().add(Takeovers.measureTakeover(cluster, subject.shard(), subject.database()::commitBlock));
+                subject.takeoverMillis()
+                        .add(Takeovers.measureTakeover(cluster, subject.shard(), subject.database()::commitBlock));
             }
         }
         for (Subject subject : subjects) {
@@ -97,7 +105,8 @@ public final class AgedScenario implements Scenario {
         }
         putRatio("aged_to_fresh_takeover_ratio", "takeover_p50_ms");
         Takeovers.restartNodes(cluster);
-        report.put("operations", new OperationSuite(deployment, subjects.get(0).database(), progress).measureOperations());
+        report.put(
+                "operations", new OperationSuite(deployment, subjects.get(0).database(), progress).measureOperations());
     }
 
     @Override

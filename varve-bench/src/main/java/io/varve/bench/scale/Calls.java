@@ -1,14 +1,14 @@
 package io.varve.bench.scale;
 
-import java.util.concurrent.CompletableFuture;
-import io.varve.bench.report.Latencies;
-import java.util.stream.LongStream;
 import io.varve.bench.load.RunClock;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadLocalRandom;
 import io.varve.bench.load.Window;
+import io.varve.bench.report.Latencies;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Sends asynchronous calls from the benchmark's own process. A failed call fails the run. */
 final class Calls {
@@ -34,11 +34,13 @@ final class Calls {
     }
 
     /** Sends Poisson arrivals until the end of {@code window}, and measures those in it from their scheduled times. */
-    static Latencies runOpenLoop(RunClock clock, Window window, double callsPerSecond, Supplier<CompletableFuture<?>> call) {
+    static Latencies runOpenLoop(
+            RunClock clock, Window window, double callsPerSecond, Supplier<CompletableFuture<?>> call) {
         long[] schedule = LongStream.iterate(
                         clock.getMicros(),
                         micros -> micros < window.endMicros(),
-                        micros -> micros + Math.round(ThreadLocalRandom.current().nextExponential() * 1e6 / callsPerSecond))
+                        micros -> micros
+                                + Math.round(ThreadLocalRandom.current().nextExponential() * 1e6 / callsPerSecond))
                 .toArray();
         Latencies latencies = new Latencies();
         runClosedLoop(schedule.length, MAX_OPEN_LOOP_CALLS, index -> {

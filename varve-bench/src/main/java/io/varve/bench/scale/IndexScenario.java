@@ -1,28 +1,29 @@
 package io.varve.bench.scale;
 
-import java.util.ArrayList;
-import io.varve.client.CommitBuilder;
-import java.util.concurrent.CompletableFuture;
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Ints;
+import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.OperationLog;
+import io.varve.bench.report.Report;
 import io.varve.bench.run.Deployment;
 import io.varve.bench.run.IndexStatistics;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.varve.bench.load.LoadSpec;
-import io.varve.cluster.LocalCluster;
 import io.varve.bench.run.NodeMemory;
-import io.varve.storage.ObjectStore;
-import io.varve.bench.load.OperationLog;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.varve.bench.report.Report;
-import io.varve.protocol.Requests;
-import java.util.concurrent.ThreadLocalRandom;
-import static com.google.common.base.Preconditions.checkState;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.primitives.Ints;
 import io.varve.bench.run.Scenario;
+import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
+import io.varve.cluster.LocalCluster;
+import io.varve.protocol.Requests;
 import io.varve.simulator.Operation;
+import io.varve.storage.ObjectStore;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** Fills shard 0 with block entries. They interleave over many databases, so that merges must rewrite them. */
 public final class IndexScenario implements Scenario {
@@ -41,7 +42,11 @@ public final class IndexScenario implements Scenario {
     private List<Database> databases = List.of();
 
     public IndexScenario(String namePrefix, int blockCount, PrintWriter progress) {
-        checkArgument(blockCount > 0 && blockCount % BLOCK_COUNT_UNIT == 0, "--blocks is %s; expected a positive multiple of %s", blockCount, BLOCK_COUNT_UNIT);
+        checkArgument(
+                blockCount > 0 && blockCount % BLOCK_COUNT_UNIT == 0,
+                "--blocks is %s; expected a positive multiple of %s",
+                blockCount,
+                BLOCK_COUNT_UNIT);
         this.namePrefix = namePrefix;
         this.blockCount = blockCount;
         this.progress = progress;
@@ -84,12 +89,19 @@ public final class IndexScenario implements Scenario {
         OperationTimer timer = new OperationTimer(cluster, progress);
         long startBytes = timer.getIndexBytes(Operation.GET);
         report.put("cold_start_seconds", Calls.measureSeconds(() -> Takeovers.restartNodes(cluster)));
-        timer.measureOperation("first_commit", 1, index -> commitBlocks(drawDatabase(), 1).join());
+        timer.measureOperation(
+                "first_commit", 1, index -> commitBlocks(drawDatabase(), 1).join());
         timer.measureOperation("first_read_block", 1, index -> verifyRandomBlock());
         timer.waitForMerges();
         report.put("cold_start_index_read_mib", (timer.getIndexBytes(Operation.GET) - startBytes) >> 20);
         timer.measureOperation("read_block", 100, index -> verifyRandomBlock());
-        timer.measureOperation("remove_old_block", index -> databases.get(index).newCommit().removeBlock(LoadSpec.TABLE, drawBlockId()).commit());
+        timer.measureOperation(
+                "remove_old_block",
+                index -> databases
+                        .get(index)
+                        .newCommit()
+                        .removeBlock(LoadSpec.TABLE, drawBlockId())
+                        .commit());
         report.put("operations", timer.getReport());
     }
 
@@ -101,10 +113,14 @@ public final class IndexScenario implements Scenario {
     private Report addBlocks(int count, OperationTimer timer) {
         long startBytes = timer.getIndexBytes(Operation.PUT);
         double seconds = Calls.measureSeconds(() -> Calls.runClosedLoop(
-                count / BLOCKS_PER_COMMIT, CONCURRENT_COMMIT_COUNT, index -> commitBlocks(databases.get(index % DATABASE_COUNT), BLOCKS_PER_COMMIT)));
+                count / BLOCKS_PER_COMMIT,
+                CONCURRENT_COMMIT_COUNT,
+                index -> commitBlocks(databases.get(index % DATABASE_COUNT), BLOCKS_PER_COMMIT)));
         return new Report()
                 .put("blocks_per_second", count / seconds)
-                .put("index_written_mib_per_second", (timer.getIndexBytes(Operation.PUT) - startBytes) / 0x1p20 / seconds);
+                .put(
+                        "index_written_mib_per_second",
+                        (timer.getIndexBytes(Operation.PUT) - startBytes) / 0x1p20 / seconds);
     }
 
     /** A block holds its index in its commit, which the block id determines. */
@@ -117,8 +133,14 @@ public final class IndexScenario implements Scenario {
     private void verifyRandomBlock() {
         Database database = drawDatabase();
         long blockId = drawBlockId();
-        int content = Ints.fromByteArray(database.getSnapshot(blockCount / DATABASE_COUNT / BLOCKS_PER_COMMIT).readBlock(LoadSpec.TABLE, blockId));
-        checkState(content == (blockId - 1) % BLOCKS_PER_COMMIT, "Block %s of database %s has the wrong content %s", blockId, database.getName(), content);
+        int content = Ints.fromByteArray(database.getSnapshot(blockCount / DATABASE_COUNT / BLOCKS_PER_COMMIT)
+                .readBlock(LoadSpec.TABLE, blockId));
+        checkState(
+                content == (blockId - 1) % BLOCKS_PER_COMMIT,
+                "Block %s of database %s has the wrong content %s",
+                blockId,
+                database.getName(),
+                content);
     }
 
     private Database drawDatabase() {

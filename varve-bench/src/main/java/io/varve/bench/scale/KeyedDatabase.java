@@ -1,19 +1,20 @@
 package io.varve.bench.scale;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.varve.client.CommitBuilder;
-import java.util.concurrent.CompletableFuture;
-import io.varve.bench.run.Deployment;
-import io.varve.bench.load.LoadSpec;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.UUID;
-import io.varve.client.VersionInfo;
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Ints;
+import io.varve.bench.load.LoadSpec;
+import io.varve.bench.run.Deployment;
+import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
+import io.varve.client.VersionInfo;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** A database in which each commit has a random idempotency key and one block, both derived from a sequence number. */
 final class KeyedDatabase {
@@ -55,7 +56,9 @@ final class KeyedDatabase {
         checkState(
                 head.getVersion() == commitCount.get(),
                 "Database %s is at version %s after %s acknowledged commits",
-                database.getName(), head.getVersion(), commitCount);
+                database.getName(),
+                head.getVersion(),
+                commitCount);
     }
 
     /** Fails unless the block that {@code version} added belongs to its idempotency key. */
@@ -63,7 +66,9 @@ final class KeyedDatabase {
         byte[] content = database.getSnapshot(version.version()).readBlock(LoadSpec.TABLE, version.version());
         checkState(
                 computeKey(content).equals(version.idempotencyKey()),
-                "Version %s of database %s has the block of another commit", version.version(), database.getName());
+                "Version %s of database %s has the block of another commit",
+                version.version(),
+                database.getName());
     }
 
     private static String computeKey(byte[] content) {

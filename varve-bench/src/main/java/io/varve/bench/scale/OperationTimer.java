@@ -1,17 +1,17 @@
 package io.varve.bench.scale;
 
-import io.varve.simulator.Counters;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.varve.simulator.KeyClass;
-import io.varve.cluster.LocalCluster;
-import java.io.PrintWriter;
-import io.varve.bench.report.Report;
-import io.varve.simulator.SimulatorControl;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.varve.bench.report.Report;
+import io.varve.cluster.LocalCluster;
+import io.varve.simulator.Counters;
+import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
+import io.varve.simulator.SimulatorControl;
+import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Measures operations one at a time: their duration, and the index bytes that they load, which a node holds meanwhile. */
 final class OperationTimer {

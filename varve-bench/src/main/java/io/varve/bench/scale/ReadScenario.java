@@ -1,29 +1,30 @@
 package io.varve.bench.scale;
 
-import java.util.LongSummaryStatistics;
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import io.varve.bench.load.BlockGenerator;
 import io.varve.bench.load.BlockSizes;
-import java.util.concurrent.CompletableFuture;
-import io.varve.bench.run.Deployment;
-import io.varve.bench.report.Latencies;
-import java.util.List;
-import io.varve.bench.run.LoadRun;
 import io.varve.bench.load.LoadSpec;
-import org.jspecify.annotations.Nullable;
 import io.varve.bench.load.OperationLog;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.varve.bench.report.Report;
 import io.varve.bench.load.RunClock;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-import static com.google.common.base.Preconditions.checkState;
-import static com.google.common.base.Preconditions.checkArgument;
+import io.varve.bench.report.Latencies;
+import io.varve.bench.report.Report;
+import io.varve.bench.run.Deployment;
+import io.varve.bench.run.LoadRun;
 import io.varve.bench.run.Scenario;
 import io.varve.client.Block;
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens versions of a quiet database beside the load, and then scans tables with one reader. */
 public final class ReadScenario implements Scenario {
@@ -43,7 +44,12 @@ public final class ReadScenario implements Scenario {
     private @Nullable KeyedDatabase quietDatabase;
 
     public ReadScenario(LoadSpec spec, int scanMib, PrintWriter progress) {
-        checkArgument(scanMib >= MIN_SCAN_MIB && scanMib <= MAX_SCAN_MIB, "--scan-mib is %s; expected %s to %s", scanMib, MIN_SCAN_MIB, MAX_SCAN_MIB);
+        checkArgument(
+                scanMib >= MIN_SCAN_MIB && scanMib <= MAX_SCAN_MIB,
+                "--scan-mib is %s; expected %s to %s",
+                scanMib,
+                MIN_SCAN_MIB,
+                MAX_SCAN_MIB);
         this.spec = spec;
         this.scanBytes = (long) scanMib << 20;
         this.progress = progress;
@@ -67,8 +73,12 @@ public final class ReadScenario implements Scenario {
         CompletableFuture<Latencies> oldVersions = LoadRun.runInThread(() -> Calls.runOpenLoop(
                 clock, spec.window(), READS_PER_SECOND, () -> database.getSnapshotAsync(quiet.drawVersion())));
         Latencies latestVersions = Calls.runOpenLoop(
-                clock, spec.window(), READS_PER_SECOND, () -> database.getSnapshotAsync().thenAccept(quiet::verifyHead));
-        report.putAll(latestVersions.toReport("latest_version")).putAll(oldVersions.join().toReport("old_version"));
+                clock,
+                spec.window(),
+                READS_PER_SECOND,
+                () -> database.getSnapshotAsync().thenAccept(quiet::verifyHead));
+        report.putAll(latestVersions.toReport("latest_version"))
+                .putAll(oldVersions.join().toReport("old_version"));
     }
 
     @Override
@@ -90,9 +100,12 @@ public final class ReadScenario implements Scenario {
         int coldCount = (int) (scanBytes / blockBytes);
         int cachedCount = coldCount / CACHED_SIZE_DIVISOR;
         BlockGenerator generator = new BlockGenerator(blockBytes, new SplittableRandom(spec.seed()));
-        Calls.runClosedLoop(coldCount + cachedCount, Math.max(16, (12 << 20) / blockBytes), index -> database.newCommit()
-                .addBlock(index < coldCount ? "cold" : "cached", generator.createBlock(index, blockBytes))
-                .commitAsync());
+        Calls.runClosedLoop(
+                coldCount + cachedCount,
+                Math.max(16, (12 << 20) / blockBytes),
+                index -> database.newCommit()
+                        .addBlock(index < coldCount ? "cold" : "cached", generator.createBlock(index, blockBytes))
+                        .commitAsync());
         Snapshot snapshot = database.getSnapshot();
         // These scans fill the cache and warm up the JIT compiler.
         for (int count = 0; count < CACHED_SIZE_DIVISOR; count++) {
@@ -111,7 +124,12 @@ public final class ReadScenario implements Scenario {
                 uncompressed.accept(block.getContent().length);
             }
         });
-        checkState(stored.getCount() == expectedCount, "A scan of table %s returned %s blocks; expected %s", table, stored.getCount(), expectedCount);
+        checkState(
+                stored.getCount() == expectedCount,
+                "A scan of table %s returned %s blocks; expected %s",
+                table,
+                stored.getCount(),
+                expectedCount);
         return new Report()
                 .put(table + "_stored_gb_per_second", stored.getSum() / 1e9 / seconds)
                 .put(table + "_uncompressed_gb_per_second", uncompressed.getSum() / 1e9 / seconds);

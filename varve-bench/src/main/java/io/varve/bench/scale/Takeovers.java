@@ -1,14 +1,14 @@
 package io.varve.bench.scale;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Instant;
+import io.varve.bench.load.RunClock;
+import io.varve.bench.load.Window;
 import io.varve.bench.report.Latencies;
 import io.varve.bench.run.LoadRun;
 import io.varve.cluster.LocalCluster;
-import io.varve.bench.load.RunClock;
 import io.varve.cluster.ServerProcess;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import io.varve.bench.load.Window;
 
 /** Measures takeovers as a client sees them. */
 final class Takeovers {
@@ -22,7 +22,8 @@ final class Takeovers {
     static double measureTakeover(LocalCluster cluster, int shard, Supplier<CompletableFuture<?>> commit) {
         ServerProcess leader = cluster.findLeader(shard);
         RunClock clock = new RunClock(Instant.now());
-        CompletableFuture<Latencies> load = LoadRun.runInThread(() -> Calls.runOpenLoop(clock, WINDOW, COMMITS_PER_SECOND, commit));
+        CompletableFuture<Latencies> load =
+                LoadRun.runInThread(() -> Calls.runOpenLoop(clock, WINDOW, COMMITS_PER_SECOND, commit));
         clock.waitUntil(KILL_MICROS);
         leader.getProcess().kill();
         double millis = load.join().getMillis(100);
