@@ -40,28 +40,34 @@ public final class BlockCodec {
         return NewBlock.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(compressed))
                 .setContentHash(hashContent(content))
-                .setUncompressedSize(content.length);
+                .setUncompressedSize(content.length)
+                .setVerified(true);
     }
 
     /** Returns the uncompressed bytes, or throws {@link IllegalArgumentException} unless they match the hash. */
     public static byte[] decompressBlock(BlockContent stored) {
         BlockDescriptor block = stored.getBlock();
-        int size = block.getUncompressedSize();
+        return decompressContent(
+                "Block " + block.getId(), stored.getData(), block.getUncompressedSize(), block.getContentHash());
+    }
+
+    /** Like {@link #decompressBlock}. {@code subject} starts the error message. */
+    public static byte[] decompressContent(String subject, ByteString frame, int size, ByteString contentHash) {
         checkArgument(
                 size >= 0 && size <= Limits.MAX_UNCOMPRESSED_BLOCK_BYTES,
-                "Block %s has the invalid uncompressed size %s",
-                block.getId(),
+                "%s has the invalid uncompressed size %s",
+                subject,
                 size);
         byte[] content;
         try {
-            content = Zstd.decompress(stored.getData().toByteArray(), size);
+            content = Zstd.decompress(frame.toByteArray(), size);
         } catch (ZstdException e) {
-            throw new IllegalArgumentException("Block " + block.getId() + " is not a valid zstd frame", e);
+            throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
         }
         checkArgument(
-                hashContent(content).equals(block.getContentHash()),
-                "Block %s does not match its content hash",
-                block.getId());
+                content.length == size && hashContent(content).equals(contentHash),
+                "%s does not match its content hash and size",
+                subject);
         return content;
     }
 

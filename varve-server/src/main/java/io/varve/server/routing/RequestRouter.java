@@ -91,8 +91,13 @@ public final class RequestRouter {
     }
 
     private CompletableFuture<Response> dispatchRequest(ShardRoute route, Request request) {
-        if (hasUncompressedBlock(request)) {
-            return budget.runOperation(request.getSerializedSize(), () -> compressAndSend(route, request));
+        if (hasUnpreparedBlock(request)) {
+            return budget.runOperation(
+                    request.getSerializedSize(),
+                    () -> CompletableFuture.completedFuture(request)
+                            .thenComposeAsync(
+                                    unprepared -> prepareAndSend(route, unprepared),
+                                    environment.getBackgroundExecutor()));
         }
         if (request.hasInternal()) {
             return route.getShard().executeAsLeader(request);
@@ -135,20 +140,16 @@ public final class RequestRouter {
                                 + (destination.isLocal() ? LOCAL_HEDGE_DELAY_NANOS : REMOTE_HEDGE_DELAY_NANOS));
     }
 
-    private CompletableFuture<Response> compressAndSend(ShardRoute route, Request request) {
-        return CompletableFuture.supplyAsync(
-                        () -> Requests.mapBlocks(request, RequestRouter::compressBlock)
-                                .build(),
-                        environment.getBackgroundExecutor())
-                .thenCompose(compressed -> {
-                    try {
-                        checkArgument(!request.hasInternal(), "A forwarded request has uncompressed_data");
-                        RequestValidator.validateRequest(compressed);
-                    } catch (IllegalArgumentException e) {
-                        return ErrorResponses.rejectRequest(e);
-                    }
-                    return sendToLeader(route, compressed);
-                });
+    private CompletableFuture<Response> prepareAndSend(ShardRoute route, Request request) {
+        Request prepared;
+        try {
+            checkArgument(!request.hasInternal(), "A forwarded request has an uncompressed or unverified block");
+            prepared = Requests.mapBlocks(request, RequestRouter::prepareBlock).build();
+            RequestValidator.validateRequest(prepared);
+        } catch (IllegalArgumentException e) {
+            return ErrorResponses.rejectRequest(e);
+        }
+        return sendToLeader(route, prepared);
     }
 
     private CompletableFuture<Response> sendToLeader(ShardRoute route, Request request) {
@@ -199,10 +200,10 @@ public final class RequestRouter {
         return Failures.hasCode(response, FailureCode.UPLOAD_REQUIRED);
     }
 
-    private static boolean hasUncompressedBlock(Request request) {
+    private static boolean hasUnpreparedBlock(Request request) {
         for (TableChange change : Requests.getChanges(request)) {
             for (NewBlock block : change.getAddedBlocksList()) {
-                if (block.hasUncompressedData()) {
+                if (block.hasUncompressedData() || !block.getVerified()) {
                     return true;
                 }
             }
@@ -210,11 +211,17 @@ public final class RequestRouter {
         return false;
     }
 
-    private static NewBlock compressBlock(NewBlock block) {
-        return block.hasUncompressedData()
-                ? BlockCodec.compressBlock(block.getUncompressedData().toByteArray())
-                        .setMetadata(block.getMetadata())
-                        .build()
-                : block;
+    /** Compresses or verifies a block, unless its sender has. */
+    private static NewBlock prepareBlock(NewBlock block) {
+        if (block.hasUncompressedData()) {
+            return BlockCodec.compressBlock(block.getUncompressedData().toByteArray())
+                    .setMetadata(block.getMetadata())
+                    .build();
+        }
+        if (!block.getVerified()) {
+            BlockCodec.decompressContent(
+                    "An added block", block.getData(), block.getUncompressedSize(), block.getContentHash());
+        }
+        return block.toBuilder().setVerified(true).build();
     }
 }
