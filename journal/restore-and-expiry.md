@@ -61,5 +61,6 @@ On three node processes with default timers, dropping 7 of 13 databases that sha
 138 MB in 6,575 objects to 77 MB in 1,979 within 75 s. The remaining blocks have 66 MB. `fsck` ran throughout and
 found nothing.
 
-Of eight faults inserted into this code, `HistoryModelTest` detects seven with its default seeds. The eighth removes
-the wait for the open segment, without which a step fails with no effect and is retried.
+Of eight faults inserted into this code, `HistoryModelTest` detected six with its default seeds. One survivor made
+`fsck` skip the confirmation of a failed read: random checks rarely overlap a deletion, so `FsckTest` now forces
+that order. The other removes the wait for the open segment, without which a step fails with no effect and is retried.

@@ -7,6 +7,7 @@ import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.store.ObjectFormat;
+import io.varve.protocol.v1.DropDatabase;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,24 @@ class FsckTest {
 
         assertThat(report.findings()).isEmpty();
         assertThat(report.blockCount()).isPositive();
+    }
+
+    @Test
+    void findsNothingWhenBlockIsReleasedBeforeItIsRead() {
+        leader.execute(fixture.newCommit("first"));
+        fixture.environment.runFor(Duration.ofSeconds(10));
+        String key = leader.locateFirstBlock();
+        ScriptedStore connection = new ScriptedStore(fixture.store, fixture.environment);
+        connection.holdRequests("get " + key);
+        CompletableFuture<FsckReport> check = Fsck.checkStore(connection, fixture.environment);
+        fixture.environment.runFor(Duration.ofSeconds(2));
+        leader.execute(fixture.newRequest().setDropDatabase(DropDatabase.getDefaultInstance()));
+        fixture.environment.runFor(Duration.ofSeconds(10));
+        assertThat(fixture.listKeys("log/")).doesNotContain(key);
+        assertThat(check).isNotDone();
+        connection.releaseRequests();
+
+        assertThat(fixture.environment.await(check).findings()).isEmpty();
     }
 
     private static void assertDamage(FsckReport report, FsckReport.Kind kind, String key) {

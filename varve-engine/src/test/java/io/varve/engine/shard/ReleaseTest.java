@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.ExpireVersions;
-import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Restore;
 import io.varve.storage.ListPage;
@@ -49,15 +48,7 @@ class ReleaseTest {
     @Test
     void doesNotRepackCorruptObject() {
         leader.execute(fixture.newCommit("retained", "expired"));
-        String key = "shards/0/"
-                + leader.execute(fixture.newRequest()
-                                .setReadBlock(ReadBlock.newBuilder()
-                                        .setTable(ShardFixture.TABLE)
-                                        .setVersion(1)
-                                        .setBlockId(1)))
-                        .getLocatedBlock()
-                        .getLocation()
-                        .getObject();
+        String key = leader.locateFirstBlock();
         Request.Builder removal = fixture.newCommit();
         removal.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(2);
         leader.execute(removal);

@@ -142,6 +142,17 @@ final class ShardFixture {
             return response.getSnapshot().getVersion();
         }
 
+        /** Returns the key of the object that holds the first block of version 1. */
+        String locateFirstBlock() {
+            ReadBlock.Builder read =
+                    ReadBlock.newBuilder().setTable(TABLE).setVersion(1).setBlockId(1);
+            return "shards/0/"
+                    + execute(newRequest().setReadBlock(read))
+                            .getLocatedBlock()
+                            .getLocation()
+                            .getObject();
+        }
+
         List<String> readTable(long version) {
             Response page = readFromStore(newRequest()
                     .setListBlocks(ListBlocks.newBuilder().setTable(TABLE).setVersion(version)));
