@@ -1,5 +1,6 @@
 package io.varve.cli;
 
+import java.util.ArrayList;
 import static io.varve.cli.SecuredCluster.fetchStatus;
 import static io.varve.cli.SecuredCluster.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -139,6 +140,23 @@ class SecurityTest {
         try (Transaction transaction = databases.get(0).beginTransaction()) {
             assertThat(other.listTransactions().toList()).isEmpty();
             assertThatThrownBy(() -> other.getTransaction(transaction.getId())).isInstanceOf(NotFoundException.class);
+        }
+    }
+
+    @Test
+    void deniedKeyedCommitDoesNotFailOthersOfTheSameClient() {
+        admin.createDatabase("allowed");
+        try (VarveClient client = cluster.openClient(cluster.createToken("mixed", "write", "--database=allowed"))) {
+            client.getClusterStatus();
+            List<CompletableFuture<CommitResult>> commits = new ArrayList<>();
+            for (int index = 0; index < 50; index++) {
+                for (int other = 0; other < 8; other++) {
+                    client.getDatabase("denied" + other).newCommit().idempotencyKey("job").commitAsync();
+                }
+                commits.add(client.getDatabase("allowed").newCommit().idempotencyKey("job" + index).commitAsync());
+            }
+
+            assertThat(commits).map(commit -> commit.join().version()).doesNotHaveDuplicates();
         }
     }
 

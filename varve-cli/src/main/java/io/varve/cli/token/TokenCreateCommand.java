@@ -56,7 +56,6 @@ final class TokenCreateCommand extends GrantsFileCommand {
         Grant grant = createGrant();
         Token token = Token.generate();
         if (secretFile != null) {
-            checkArgument(!Files.exists(secretFile), "File %s already exists", secretFile);
             SecretFiles.writeSecret(secretFile, token.getSecret());
             try {
                 GrantsFile.addGrant(grantsFile, token, grant);

@@ -1,5 +1,6 @@
 package io.varve.server.http;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.protocol.BlockCodec;
@@ -16,14 +17,18 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@code POST /v1/execute} and, for each operation of Request, {@code POST /v1/<operation>}. */
 public final class JsonApi {
     private static final String OCTET_STREAM = "application/octet-stream";
+    private static final int MAX_SMALL_BODY_BYTES = 64 << 10;
 
     private final Authorizer authorizer;
     private final Executor executor;
+    /** Parses large bodies one at a time, because a JSON tree can be 100 times the size of its text. */
+    private final Executor largeBodyExecutor;
 
     /** {@code executor} parses, prints and decompresses, which can take too long for a network thread. */
     public JsonApi(Authorizer authorizer, Executor executor) {
         this.authorizer = authorizer;
         this.executor = executor;
+        largeBodyExecutor = MoreExecutors.newSequentialExecutor(executor);
     }
 
     public void addRoutes(HttpRoutes routes) {
@@ -37,7 +42,9 @@ public final class JsonApi {
 
     private HttpHandler newHandler(@Nullable FieldDescriptor operation) {
         return call -> CompletableFuture.completedFuture(call)
-                .thenComposeAsync(ignored -> executeCall(call, operation), executor);
+                .thenComposeAsync(
+                        ignored -> executeCall(call, operation),
+                        call.body().size() > MAX_SMALL_BODY_BYTES ? largeBodyExecutor : executor);
     }
 
     private CompletableFuture<HttpReply> executeCall(HttpCall call, @Nullable FieldDescriptor operation) {

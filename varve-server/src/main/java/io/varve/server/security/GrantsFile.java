@@ -117,6 +117,7 @@ public final class GrantsFile {
     /** The lock keeps a concurrent update from undoing a revocation. The rename hides partial content from nodes. */
     private static synchronized void updateGrants(Path path, Consumer<Map<String, Grant>> update) throws IOException {
         Path file = Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
+        checkArgument(Files.isDirectory(file.getParent()), "Directory %s does not exist", file.getParent());
         try (FileChannel lockChannel = FileChannel.open(Path.of(file + ".lock"), CREATE, WRITE)) {
             lockChannel.lock();
             boolean exists = Files.exists(file);

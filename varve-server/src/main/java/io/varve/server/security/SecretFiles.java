@@ -11,7 +11,12 @@ public final class SecretFiles {
 
     /** Creates {@code file}, which must not exist, so that only its owner can ever read it. */
     public static void writeSecret(Path file, String secret) throws IOException {
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try {
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "Cannot create " + file + ": " + e.getClass().getSimpleName(), e);
+        }
         Files.writeString(file, secret + "\n");
     }
 }
