@@ -1,6 +1,5 @@
 package io.varve.cli;
 
-import java.util.ArrayList;
 import static io.varve.cli.SecuredCluster.fetchStatus;
 import static io.varve.cli.SecuredCluster.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +35,7 @@ import io.varve.storage.memory.MemoryObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -151,9 +151,15 @@ class SecurityTest {
             List<CompletableFuture<CommitResult>> commits = new ArrayList<>();
             for (int index = 0; index < 50; index++) {
                 for (int other = 0; other < 8; other++) {
-                    client.getDatabase("denied" + other).newCommit().idempotencyKey("job").commitAsync();
+                    client.getDatabase("denied" + other)
+                            .newCommit()
+                            .idempotencyKey("job")
+                            .commitAsync();
                 }
-                commits.add(client.getDatabase("allowed").newCommit().idempotencyKey("job" + index).commitAsync());
+                commits.add(client.getDatabase("allowed")
+                        .newCommit()
+                        .idempotencyKey("job" + index)
+                        .commitAsync());
             }
 
             assertThat(commits).map(commit -> commit.join().version()).doesNotHaveDuplicates();

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -117,7 +118,8 @@ public final class GrantsFile {
     /** The lock keeps a concurrent update from undoing a revocation. The rename hides partial content from nodes. */
     private static synchronized void updateGrants(Path path, Consumer<Map<String, Grant>> update) throws IOException {
         Path file = Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
-        checkArgument(Files.isDirectory(file.getParent()), "Directory %s does not exist", file.getParent());
+        Path parent = Objects.requireNonNullElse(file.getParent(), file);
+        checkArgument(Files.isDirectory(parent), "Directory %s does not exist", parent);
         try (FileChannel lockChannel = FileChannel.open(Path.of(file + ".lock"), CREATE, WRITE)) {
             lockChannel.lock();
             boolean exists = Files.exists(file);
@@ -131,7 +133,7 @@ public final class GrantsFile {
             Files.writeString(replacement, formatGrants(grants), CREATE, TRUNCATE_EXISTING, SYNC);
             checkState(readGrants(replacement).equals(grants), "File %s differs from what was written", replacement);
             Files.move(replacement, file, ATOMIC_MOVE);
-            try (FileChannel directory = FileChannel.open(file.getParent())) {
+            try (FileChannel directory = FileChannel.open(parent)) {
                 directory.force(true);
             }
         }
