@@ -25,6 +25,7 @@ final class SlabAllocator implements AutoCloseable {
 
     private final ExecutorService executor;
     private int maxSlabCount;
+    private int preallocatedSlabCount;
     private int requestedSlabCount;
     private int readySlabCount;
     private long nextPageAddress;
@@ -43,7 +44,8 @@ final class SlabAllocator implements AutoCloseable {
 
     /** Blocks until more than {@code byteCount} bytes, or all bytes up to the limit, have been touched. */
     synchronized void preallocateBytes(long byteCount) {
-        awaitSlab((int) Math.min(maxSlabCount - 1, byteCount / SLAB_BYTES));
+        preallocatedSlabCount = (int) Math.min(maxSlabCount - 1, byteCount / SLAB_BYTES);
+        awaitSlab(preallocatedSlabCount);
     }
 
     synchronized long allocateChunk(int chunkBytes) {
@@ -81,8 +83,9 @@ final class SlabAllocator implements AutoCloseable {
     }
 
     private void awaitSlab(int slabIndex) {
-        // The spare capacity grows with use, so an idle simulator stays small.
-        int targetCount = Math.min(maxSlabCount, slabIndex + 2 + Math.min(MAX_SPARE_SLABS, 4 * slabIndex));
+        // The spare capacity grows with use beyond the preallocation, so an idle simulator stays small.
+        int spareCount = Math.min(MAX_SPARE_SLABS, 4 * Math.max(0, slabIndex - preallocatedSlabCount));
+        int targetCount = Math.min(maxSlabCount, slabIndex + 2 + spareCount);
         for (; requestedSlabCount < targetCount; requestedSlabCount++) {
             executor.execute(this::addSlab);
         }

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 public final class StoreSimulator implements AutoCloseable {
     private static final int THREAD_COUNT =
             Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+    private static final int TIMER_THREAD_COUNT = 3;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -49,7 +50,7 @@ public final class StoreSimulator implements AutoCloseable {
                 THREAD_COUNT, new DefaultThreadFactory("simulator-io", true), NioIoHandler.newFactory());
         ThreadFactory timerThreads = new DefaultThreadFactory("simulator-timer", true);
         timers = Stream.generate(() -> Executors.newSingleThreadScheduledExecutor(timerThreads))
-                .limit(THREAD_COUNT)
+                .limit(TIMER_THREAD_COUNT)
                 .toList();
         binding = new ServerBootstrap()
                 .group(eventLoops)

@@ -19,6 +19,7 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.ArrayDeque;
@@ -74,6 +75,16 @@ public final class Shard {
 
     /** Answers a validated request whose blocks are compressed, or reports {@code NOT_LEADER}. */
     public CompletableFuture<Response> executeAsLeader(Request request) {
+        // Every keyed commit waits for this answer (R10). The position is published before any reply that depends on
+        // it.
+        if (request.hasGetLogPosition() && !request.getGetLogPosition().getForUpload()) {
+            ShardStatus status = getStatus();
+            if (status.isLeader()) {
+                return CompletableFuture.completedFuture(Response.newBuilder()
+                        .setLogStatus(LogStatus.newBuilder().setLogPosition(status.durablePosition()))
+                        .build());
+            }
+        }
         CompletableFuture<Response> reply = new CompletableFuture<>();
         eventLoop.execute(() -> dispatchRequest(request, reply));
         return reply;

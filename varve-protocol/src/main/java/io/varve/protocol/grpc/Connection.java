@@ -69,13 +69,17 @@ final class Connection {
             ChannelSecurity security,
             MethodDescriptor<RequestBatch, ResponseBatch> method,
             EventLoop eventLoop,
+            int minFlushIntervalMillis,
             Consumer<Connection> idleListener) {
         this.address = address;
         this.security = security;
         this.method = method;
         this.eventLoop = eventLoop;
         this.idleListener = idleListener;
-        flushScheduler = new FlushScheduler(eventLoop, this::flushCalls, sentCalls::size);
+        flushScheduler = new FlushScheduler(
+                eventLoop,
+                this::flushCalls,
+                () -> Math.max(minFlushIntervalMillis, FlushScheduler.computeIntervalMillis(sentCalls.size())));
         eventLoop.execute(this::closeIfIdle);
     }
 

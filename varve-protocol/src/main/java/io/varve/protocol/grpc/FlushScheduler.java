@@ -12,22 +12,27 @@ import java.util.function.IntSupplier;
  * (journal/threading.md).
  */
 public final class FlushScheduler {
-    /** With this many calls waiting for the store, an interval collects several messages. */
-    private static final int BUSY_CALL_COUNT = 256;
+    /** With this many calls waiting for the store, a millisecond collects several messages. */
+    private static final int CALLS_PER_INTERVAL_MILLI = 256;
 
-    private static final long INTERVAL_MICROS = 1000;
+    private static final int MAX_INTERVAL_MILLIS = 3;
 
     private final ScheduledExecutorService eventLoop;
     private final Runnable writer;
-    private final IntSupplier pendingCallCount;
+    private final IntSupplier intervalMillis;
     private final AtomicBoolean isRequested = new AtomicBoolean();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
 
-    /** Both {@code writer} and {@code pendingCallCount} are called on {@code eventLoop}. */
-    public FlushScheduler(ScheduledExecutorService eventLoop, Runnable writer, IntSupplier pendingCallCount) {
+    /** {@code intervalMillis} gives the minimum time until the next write. It and {@code writer} run on {@code eventLoop}. */
+    public FlushScheduler(ScheduledExecutorService eventLoop, Runnable writer, IntSupplier intervalMillis) {
         this.eventLoop = eventLoop;
         this.writer = writer;
-        this.pendingCallCount = pendingCallCount;
+        this.intervalMillis = intervalMillis;
+    }
+
+    /** Returns the interval for a stream with {@code pendingCallCount} unanswered calls. */
+    public static int computeIntervalMillis(int pendingCallCount) {
+        return Math.min(MAX_INTERVAL_MILLIS, pendingCallCount / CALLS_PER_INTERVAL_MILLI);
     }
 
     /** Ensures that the writer runs after this call, or returns false if the event loop has shut down. Thread-safe. */
@@ -50,8 +55,9 @@ public final class FlushScheduler {
 
     private void flushIfRequested() {
         boolean wasRequested = isRequested.getAndSet(false);
-        if (wasRequested && pendingCallCount.getAsInt() >= BUSY_CALL_COUNT) {
-            eventLoop.schedule(this::flushIfRequested, INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+        int delayMillis = wasRequested ? intervalMillis.getAsInt() : 0;
+        if (delayMillis > 0) {
+            eventLoop.schedule(this::flushIfRequested, delayMillis, TimeUnit.MILLISECONDS);
         } else {
             isScheduled.set(false);
             if (isRequested.get()) {

@@ -1,6 +1,7 @@
 package io.varve.protocol.grpc;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
@@ -13,6 +14,7 @@ import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
 import io.varve.protocol.v1.VarveGrpc;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,11 +45,14 @@ public final class GrpcTransport implements Transport {
     public static final String DENIAL_PREFIX = "refused the caller: ";
 
     private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
-    private static final int MAX_THREAD_COUNT = 4;
+    private static final int MAX_BULK_THREAD_COUNT = 4;
+    /** No commit waits for a standby, and a takeover reads the last segments from the store in any case. */
+    private static final int REPLICATION_INTERVAL_MILLIS = 5;
 
     private final MethodDescriptor<RequestBatch, ResponseBatch> method;
     private final FileReloader<ChannelSecurity> security;
-    private final EventLoopGroup eventLoops;
+    private final EventLoopGroup sharedEventLoop;
+    private final EventLoopGroup bulkEventLoops;
     private final Map<ConnectionKey, Connection> connections = new ConcurrentHashMap<>();
     // Guarded by this.
     private boolean isClosed;
@@ -55,8 +60,10 @@ public final class GrpcTransport implements Transport {
     private GrpcTransport(String name, MethodDescriptor<RequestBatch, ResponseBatch> method, Credentials credentials) {
         security = ChannelSecurity.loadCredentials(credentials);
         this.method = method;
-        eventLoops = GrpcSettings.newEventLoopGroup(
-                name, Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        sharedEventLoop = GrpcSettings.newEventLoopGroup(name, 1);
+        bulkEventLoops = GrpcSettings.newEventLoopGroup(
+                name + "-bulk",
+                Math.min(MAX_BULK_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
     }
 
     /** Returns a transport to the public service of nodes without TLS and authentication. */
@@ -97,7 +104,8 @@ public final class GrpcTransport implements Transport {
             security.close();
             connections.values().forEach(Connection::close);
             // The quiet period lets gRPC finish closing its channels on these threads.
-            eventLoops.shutdownGracefully(200, 5000, TimeUnit.MILLISECONDS);
+            List.of(sharedEventLoop, bulkEventLoops)
+                    .forEach(group -> group.shutdownGracefully(200, 5000, TimeUnit.MILLISECONDS));
         }
     }
 
@@ -106,13 +114,17 @@ public final class GrpcTransport implements Transport {
             return null;
         }
         connections.remove(key, closedConnection);
+        // One busy thread sleeps and wakes less often than several. Only bulk transfers need more than one core.
+        EventLoop eventLoop = key.trafficClass() == TrafficClass.BULK ? bulkEventLoops.next() : sharedEventLoop.next();
+        int minFlushIntervalMillis = key.trafficClass() == TrafficClass.REPLICATION ? REPLICATION_INTERVAL_MILLIS : 0;
         return connections.computeIfAbsent(
                 key,
                 ignored -> new Connection(
                         key.address(),
                         key.security(),
                         method,
-                        eventLoops.next(),
+                        eventLoop,
+                        minFlushIntervalMillis,
                         idle -> connections.remove(key, idle)));
     }
 

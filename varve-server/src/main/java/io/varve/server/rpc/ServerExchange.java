@@ -63,7 +63,8 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
             Consumer<ServerExchange> closeListener) {
         this.call = call;
         this.handler = handler;
-        this.flushScheduler = new FlushScheduler(eventLoop, this::flushReplies, () -> pendingCallCount);
+        this.flushScheduler = new FlushScheduler(
+                eventLoop, this::flushReplies, () -> FlushScheduler.computeIntervalMillis(pendingCallCount));
         this.closeListener = closeListener;
     }
 
