@@ -11,8 +11,7 @@ import java.util.concurrent.TimeoutException;
 
 /** What the blocking entry points share. */
 final class Startup {
-    /** More threads sleep and wake more often, which costs more CPU for each commit (journal/threading.md). */
-    private static final int MAX_THREAD_COUNT = 4;
+    private static final int MAX_THREAD_COUNT = 16;
 
     private static final long TIMEOUT_SECONDS = 120;
 

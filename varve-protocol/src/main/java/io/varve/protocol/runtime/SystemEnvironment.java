@@ -2,32 +2,26 @@ package io.varve.protocol.runtime;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
-/** The real clock and a fixed set of daemon threads. Tasks submitted after {@link #close} are discarded. */
+/** The real clock and a bounded set of daemon threads. Tasks submitted after {@link #close} are discarded. */
 public final class SystemEnvironment implements Environment, AutoCloseable {
 
     // ThreadLocalRandom is seeded from the clock, so processes that start together could repeat request ids.
     private static final ThreadLocal<RandomGenerator> RANDOM =
             ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()).split());
 
-    private final List<ThreadEventLoop> eventLoops;
+    private final EventLoopPool eventLoops;
     private final ThreadPoolExecutor backgroundPool;
-    private final AtomicInteger nextLoopIndex = new AtomicInteger();
 
     /** Creates an environment whose threads start on first use and have names that begin with {@code name}. */
     public SystemEnvironment(String name, int eventLoopThreadCount, int backgroundThreadCount) {
-        eventLoops = IntStream.range(0, eventLoopThreadCount)
-                .mapToObj(index -> new ThreadEventLoop(name + "-loop-" + index))
-                .toList();
+        eventLoops = new EventLoopPool(name + "-loop", eventLoopThreadCount);
         backgroundPool = new ThreadPoolExecutor(
                 backgroundThreadCount,
                 backgroundThreadCount,
@@ -58,17 +52,17 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
     @Override
     public EventLoop newEventLoop() {
-        return eventLoops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), eventLoops.size()));
+        return eventLoops.newEventLoop();
     }
 
     @Override
     public Executor getBackgroundExecutor() {
-        return task -> backgroundPool.execute(() -> ThreadEventLoop.runTask(task));
+        return task -> backgroundPool.execute(() -> EventLoopPool.runTask(task));
     }
 
     @Override
     public void close() {
-        eventLoops.forEach(ThreadEventLoop::close);
+        eventLoops.close();
         backgroundPool.shutdownNow();
     }
 }

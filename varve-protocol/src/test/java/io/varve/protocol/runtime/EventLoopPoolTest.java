@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class ThreadEventLoopTest {
-    private final ThreadEventLoop loop = new ThreadEventLoop("test-loop");
+class EventLoopPoolTest {
+    private final EventLoopPool pool = new EventLoopPool("test-loop", 4);
+    private final EventLoop loop = pool.newEventLoop();
     private final List<String> events = new ArrayList<>();
 
     @AfterEach
-    void closeLoop() {
-        loop.close();
+    void closePool() {
+        pool.close();
     }
 
     @Test
@@ -60,6 +65,28 @@ class ThreadEventLoopTest {
         loop.schedule(1000, () -> events.add("timer"));
         awaitTimer(1_000_000);
         assertThat(events).containsExactly("timer");
+    }
+
+    @Test
+    void addsThreadsForBusyLoopsButRunsEachLoopSerially() {
+        Set<String> threadNames = ConcurrentHashMap.newKeySet();
+        int[] counters = new int[8];
+        List<EventLoop> loops =
+                Stream.generate(pool::newEventLoop).limit(counters.length).toList();
+        List<CompletableFuture<Void>> results = new ArrayList<>();
+        for (int taskIndex = 0; taskIndex < 100 * counters.length; taskIndex++) {
+            int loopIndex = taskIndex % counters.length;
+            Runnable increment = () -> {
+                int previous = counters[loopIndex];
+                threadNames.add(Thread.currentThread().getName());
+                LockSupport.parkNanos(100_000);
+                counters[loopIndex] = previous + 1;
+            };
+            results.add(CompletableFuture.runAsync(increment, loops.get(loopIndex)));
+        }
+        Futures.collectResults(results).orTimeout(30, TimeUnit.SECONDS).join();
+        assertThat(counters).containsOnly(100);
+        assertThat(threadNames).hasSizeBetween(2, 4);
     }
 
     private void resubmitTask() {
