@@ -28,6 +28,10 @@ public final class Authorizer {
         if (request.hasListDatabases()) {
             return grant.coversAllDatabases() ? node.handle(request) : listCoveredDatabases(grant, request);
         }
+        if (request.hasGetClusterStatus()
+                && !(grant.permission().includes(Permission.ADMIN) && grant.coversAllDatabases())) {
+            return node.handle(request).thenApply(Authorizer::removeStoreUri);
+        }
         Permission required = getRequiredPermission(request.getOperationCase());
         if (request.hasGetClusterStatus()
                 || (grant.permission().includes(required) && grant.coversDatabase(request.getDatabase()))) {
@@ -81,6 +85,14 @@ public final class Authorizer {
                             DatabasePage.newBuilder().addAllDatabases(covered).setHasMore(page.getHasMore()))
                     .build());
         });
+    }
+
+    private static Response removeStoreUri(Response response) {
+        return response.hasCluster()
+                ? response.toBuilder()
+                        .setCluster(response.getCluster().toBuilder().clearStoreUri())
+                        .build()
+                : response;
     }
 
     private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {
