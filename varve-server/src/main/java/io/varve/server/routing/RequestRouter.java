@@ -28,7 +28,7 @@ public final class RequestRouter {
     private static final long RESERVED_BYTES = 16 << 20;
     /** A client may have waited for the leader already before it sent the read to this node. */
     private static final long REMOTE_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** A local leader reads the same store, so a hedge helps only while its writes or its takeover stall. */
+    /** A local leader reads the same store, so a hedge helps only while its writes stall. */
     private static final long LOCAL_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final List<ShardRoute> routes;
@@ -132,12 +132,14 @@ public final class RequestRouter {
 
     private CompletableFuture<Response> sendRead(ShardRoute route, Request request) {
         Destination destination = route.getDestination();
+        // During its own takeover a node has no leader to wait for (P5).
+        long localDelayNanos = route.getShard().getStatus().isLeader() ? LOCAL_HEDGE_DELAY_NANOS : 0;
         return new HedgedRead(route.getShard(), request)
                 .awaitResponse(
                         leaderCaller.sendAttempt(route, destination, request),
                         eventLoop,
                         Requests.getWaitNanos(request)
-                                + (destination.isLocal() ? LOCAL_HEDGE_DELAY_NANOS : REMOTE_HEDGE_DELAY_NANOS));
+                                + (destination.isLocal() ? localDelayNanos : REMOTE_HEDGE_DELAY_NANOS));
     }
 
     private CompletableFuture<Response> prepareAndSend(ShardRoute route, Request request) {

@@ -8,6 +8,7 @@ import io.varve.verify.history.Recorder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Injects the faults of one group, one at a time, on the calling thread. */
@@ -28,14 +29,17 @@ record FaultRunner(
     }
 
     /** Runs at least one step. Each step runs once before any runs again, so that a short test meets several kinds. */
-    void injectFaults(List<FaultStep> steps, long deadlineNanos) throws InterruptedException {
+    void injectFaults(List<FaultStep> steps, int groupCount, long deadlineNanos) throws InterruptedException {
         List<FaultStep> remaining = new ArrayList<>();
+        Thread.sleep(random.nextInt(500, 2500));
         do {
             if (remaining.isEmpty()) {
                 remaining.addAll(steps);
             }
-            Thread.sleep(random.nextInt(300, 1500));
             remaining.remove(random.nextInt(remaining.size())).injectFault(this);
+            // Without longer gaps, some one of several groups would nearly always prevent commits.
+            long remainingMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, deadlineNanos - System.nanoTime()));
+            Thread.sleep(Math.min(remainingMillis + 1, groupCount * random.nextLong(300, 1500)));
         } while (System.nanoTime() < deadlineNanos);
     }
 

@@ -107,11 +107,12 @@ public final class FaultTestRun {
         long deadlineNanos = System.nanoTime() + options.duration().toNanos();
         Random seeds = new Random(options.seed());
         List<Callable<Boolean>> tasks = new ArrayList<>();
-        for (List<FaultRunner.FaultStep> group : options.scenario().getFaultGroups()) {
+        List<List<FaultRunner.FaultStep>> groups = options.scenario().getFaultGroups();
+        for (List<FaultRunner.FaultStep> group : groups) {
             FaultRunner runner = new FaultRunner(
                     cluster, workers, network, client, recorder, progress, new Random(seeds.nextLong()));
             tasks.add(() -> {
-                runner.injectFaults(group, deadlineNanos);
+                runner.injectFaults(group, groups.size(), deadlineNanos);
                 return true;
             });
         }
@@ -138,11 +139,12 @@ public final class FaultTestRun {
             new Workload(workloadOptions, client, environment, recorder, options.seed())
                     .commitToEachDatabase()
                     .join();
-            new StoreAuditor(client, workloadOptions.getDatabaseNames(), store, environment, recorder)
-                    .auditReclamation()
-                    .join();
+            StoreAuditor auditor =
+                    new StoreAuditor(client, workloadOptions.getDatabaseNames(), store, environment, recorder);
+            auditor.auditReclamation().join();
             FinalRead.readDatabases(client, workloadOptions.getDatabaseNames(), recorder)
                     .join();
+            auditor.auditDrop().join();
         }
     }
 }

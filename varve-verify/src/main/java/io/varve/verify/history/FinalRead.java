@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 /** Records the state that a run left behind: every retained manifest and the content of every block in them. */
 public final class FinalRead {
     private static final int DATABASE_CONCURRENCY = 16;
-    private static final int VERSION_CONCURRENCY = 32;
+    private static final int VERSION_CONCURRENCY = 64;
     private static final int BLOCK_CONCURRENCY = 8;
 
     private FinalRead() {}

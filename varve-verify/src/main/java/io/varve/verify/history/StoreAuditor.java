@@ -5,6 +5,7 @@ import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
+import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,10 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Records what remains in the store once all workers have stopped (P4). Each wait ends after five minutes. */
 public final class StoreAuditor {
     private static final Duration RECLAMATION_TIMEOUT = Duration.ofMinutes(5);
+    private static final int CONCURRENCY = 16;
     private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(250);
 
     private final VarveClient client;
@@ -40,12 +43,38 @@ public final class StoreAuditor {
      * follows shows that reclamation deleted nothing else.
      */
     public CompletableFuture<Void> auditReclamation() {
-        return AsyncLoop.forEach(databases, 16, this::waitForExpiry)
+        return AsyncLoop.forEach(databases, CONCURRENCY, this::waitForExpiry)
                 .thenCompose(unused -> pollUntil(
                         () -> Fsck.checkStore(store, environment).thenApply(StoreAuditor::convertReport),
                         audit -> audit.leakedObjects().isEmpty()
                                 || !audit.damagedObjects().isEmpty()))
                 .thenAccept(recorder::recordAudit);
+    }
+
+    /**
+     * Drops the databases, which must be the store's only ones, and waits until a listing shows no block object. Unlike
+     * fsck, this trusts none of the engine's reference counts.
+     */
+    public CompletableFuture<Void> auditDrop() {
+        return AsyncLoop.forEach(databases, CONCURRENCY, client::forceDropDatabaseAsync)
+                .thenCompose(unused -> pollUntil(() -> listBlockObjects(null), List::isEmpty))
+                .thenAccept(keys -> recorder.recordAudit(new StoreAudit(List.of(), keys)));
+    }
+
+    /** Returns the block objects of the first page that has any. */
+    private CompletableFuture<List<String>> listBlockObjects(@Nullable String continuation) {
+        return store.list("shards/", continuation)
+                .thenComposeAsync(
+                        page -> {
+                            List<String> keys = page.entries().stream()
+                                    .map(ListPage.Entry::key)
+                                    .filter(key -> key.contains("/data/"))
+                                    .toList();
+                            return keys.isEmpty() && page.continuation() != null
+                                    ? listBlockObjects(page.continuation())
+                                    : CompletableFuture.completedFuture(keys);
+                        },
+                        loop);
     }
 
     private CompletableFuture<?> waitForExpiry(String database) {

@@ -10,12 +10,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class FaultScenarioTest {
+    /** A scenario mostly waits for leases and sweeps, so several run at once. */
     @ParameterizedTest
     @EnumSource(Scenario.class)
+    @Execution(ExecutionMode.CONCURRENT)
     void keepsPromises(Scenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         FaultTestOptions options =
                 new FaultTestOptions(scenario, Duration.ofSeconds(4), 1, 4, LatencyProfile.EXPRESS, directory);
