@@ -37,4 +37,19 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <testResources>
+      <testResource>
+        <directory>src/test/resources</directory>
+      </testResource>
+      <!-- Without it, child processes log at debug level to stdout, and a worker blocks on its full pipe. -->
+      <testResource>
+        <directory>../varve-cli/src/main/resources</directory>
+        <includes>
+          <include>logback.xml</include>
+        </includes>
+      </testResource>
+    </testResources>
+  </build>
 </project>
