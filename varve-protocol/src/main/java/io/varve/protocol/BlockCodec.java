@@ -13,6 +13,7 @@ import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.NewBlock;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -24,18 +25,18 @@ public final class BlockCodec {
     private static final int COMPRESSION_LEVEL = 1;
 
     // A pool bounds native memory, which thread-local contexts in short-lived threads would not.
-    private static final Queue<ZstdCompressCtx> IDLE_CONTEXTS =
+    private static final Queue<Context> IDLE_CONTEXTS =
             new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
 
     private BlockCodec() {}
 
     /** Returns a block with the compressed form, hash and size of {@code content}. */
     public static NewBlock.Builder compressBlock(byte[] content) {
-        ZstdCompressCtx idleContext = IDLE_CONTEXTS.poll();
-        ZstdCompressCtx context = idleContext == null ? new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL) : idleContext;
-        byte[] compressed = context.compress(content);
+        Context idleContext = IDLE_CONTEXTS.poll();
+        Context context = idleContext == null ? new Context() : idleContext;
+        byte[] compressed = context.compressContent(content);
         if (!IDLE_CONTEXTS.offer(context)) {
-            context.close();
+            context.zstd.close();
         }
         return NewBlock.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(compressed))
@@ -93,5 +94,19 @@ public final class BlockCodec {
                 .putLong(hash.getMostSignificantBits())
                 .putLong(hash.getLeastSignificantBits())
                 .array());
+    }
+
+    /** A compressor with an output buffer, which saves allocating one for each small block. */
+    private static final class Context {
+        private static final int MAX_BUFFERED_CONTENT_BYTES = 64 << 10;
+
+        final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+        private final byte[] output = new byte[(int) Zstd.compressBound(MAX_BUFFERED_CONTENT_BYTES)];
+
+        byte[] compressContent(byte[] content) {
+            return content.length > MAX_BUFFERED_CONTENT_BYTES
+                    ? zstd.compress(content)
+                    : Arrays.copyOf(output, zstd.compress(output, content));
+        }
     }
 }

@@ -26,7 +26,7 @@ final class ClusterOptions {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
 
     /** An estimate of the log records and index entries that the store holds for a commit, besides its block. */
-    private static final int METADATA_BYTES = 400;
+    private static final int METADATA_BYTES = 1000;
 
     @Option(names = "--nodes", scope = INHERIT, paramLabel = "N", description = "Number of nodes. Default: 3.")
     int nodeCount = 3;
@@ -106,7 +106,7 @@ final class ClusterOptions {
                 .simulatorArguments(List.of(
                         "--seed=" + spec.seed(),
                         "--latency-multiplier=" + latencyMultiplier,
-                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : Math.min(storeMib, MEMORY_MIB / 4))));
+                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : Math.min(storeMib, MEMORY_MIB / 3))));
     }
 
     void injectFaults(SimulatorControl simulator) {

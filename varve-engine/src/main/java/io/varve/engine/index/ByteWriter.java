@@ -1,5 +1,9 @@
 package io.varve.engine.index;
 
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /** A growable byte array. */
@@ -42,6 +46,17 @@ final class ByteWriter {
 
     void writeBytes(ByteWriter source) {
         writeBytes(source.bytes, 0, source.size);
+    }
+
+    void writeMessage(MessageLite message) {
+        int length = message.getSerializedSize();
+        reserveBytes(length);
+        try {
+            message.writeTo(CodedOutputStream.newInstance(bytes, size, length));
+        } catch (IOException e) {
+            throw new UncheckedIOException("A message exceeds its serialized size of " + length + " bytes", e);
+        }
+        size += length;
     }
 
     void clear() {

@@ -34,7 +34,12 @@ public final class Index {
      * @throws IllegalArgumentException if they are malformed; none is applied then
      */
     public void applyRecords(ByteString records) {
-        activeTable.applyRecords(records);
+        activeTable.applyRecords(records.toByteArray(), records.size());
+    }
+
+    /** Applies the records of {@code batch}, without an intermediate copy. */
+    public void applyBatch(WriteBatch batch) {
+        activeTable.applyRecords(batch.getArray(), batch.getSize());
     }
 
     /**

@@ -3,7 +3,6 @@ package io.varve.engine.index;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -16,21 +15,17 @@ final class MemoryTable {
         Family.ALL.forEach(family -> families.put(family, new MemoryFamily()));
     }
 
-    /** Applies all of {@code records}, or none if they are malformed. */
-    void applyRecords(ByteString records) {
-        byte[] bytes = records.toByteArray();
+    /** Applies all records in the first {@code length} of {@code bytes}, or none if they are malformed. */
+    void applyRecords(byte[] bytes, int length) {
         IndexEntry record = new IndexEntry();
-        for (int offset = 0; offset < bytes.length; offset = record.position) {
+        for (int offset = 0; offset < length; offset = record.position) {
             Family family = Family.fromCode(bytes[offset]);
             record.decodeRecord(bytes, offset + 1);
             IndexEntry.checkLengths(family, record.keyLength, record.valueLength);
             checkArgument(
-                    record.position <= bytes.length,
-                    "Index record at offset %s of %s bytes is truncated",
-                    offset,
-                    bytes.length);
+                    record.position <= length, "Index record at offset %s of %s bytes is truncated", offset, length);
         }
-        for (int offset = 0; offset < bytes.length; offset = record.position) {
+        for (int offset = 0; offset < length; offset = record.position) {
             MemoryFamily family = getFamily(Family.fromCode(bytes[offset]));
             record.decodeRecord(bytes, offset + 1);
             sizeBytes -= family.getSizeBytes();

@@ -1,6 +1,7 @@
 package io.varve.engine.index;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 
 /** Encodes puts and deletions as log records. The concatenation of two encodings is a valid encoding. */
@@ -13,6 +14,11 @@ public final class WriteBatch {
     public void put(Family family, byte[] key, byte[] value) {
         writeKey(family, key, value.length);
         records.writeBytes(value, 0, value.length);
+    }
+
+    public void put(Family family, byte[] key, MessageLite value) {
+        writeKey(family, key, value.getSerializedSize());
+        records.writeMessage(value);
     }
 
     public void delete(Family family, byte[] key) {
@@ -31,6 +37,10 @@ public final class WriteBatch {
     /** Returns the records written so far. Later writes do not change the result. */
     public ByteString toRecords() {
         return UnsafeByteOperations.unsafeWrap(records.getArray(), 0, records.getSize());
+    }
+
+    byte[] getArray() {
+        return records.getArray();
     }
 
     private void writeKey(Family family, byte[] key, int valueLength) {

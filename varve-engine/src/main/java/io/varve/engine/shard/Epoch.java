@@ -190,7 +190,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         }
         ByteString records = batch.toRecords();
         try {
-            index.applyRecords(records);
+            index.applyBatch(batch);
             writer.append(records, inlineBlocks);
         } catch (RuntimeException | OutOfMemoryError e) {
             // The index may now differ from the log.

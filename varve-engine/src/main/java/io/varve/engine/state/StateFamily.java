@@ -37,7 +37,7 @@ public record StateFamily<V extends MessageLite>(Family family, Parser<V> parser
     }
 
     public void put(WriteBatch batch, byte[] key, V value) {
-        batch.put(family, key, value.toByteArray());
+        batch.put(family, key, value);
     }
 
     public V parseValue(ByteString value) {

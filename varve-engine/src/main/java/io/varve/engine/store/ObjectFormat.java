@@ -94,9 +94,7 @@ public record ObjectFormat(long clusterId) {
 
     /** Returns the CRC-32C of {@code bytes}. */
     public static int computeChecksum(ByteString bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes.asReadOnlyByteBuffer());
-        return (int) checksum.getValue();
+        return ChecksumOutput.computeChecksum(bytes);
     }
 
     /** Returns {@code bytes}, a range of the object {@code key}, after checking its size and CRC-32C. */
