@@ -34,7 +34,7 @@ final class WorkerPool {
 
     private record Incarnation(String recorderName, JavaProcess process) {}
 
-    /** Starts the workers and waits until they send requests. */
+    /** Starts the workers and waits until each has committed, so that faults meet a load. */
     WorkerPool(
             LocalCluster cluster,
             FaultTestOptions options,
@@ -56,7 +56,7 @@ final class WorkerPool {
         return historyFiles;
     }
 
-    /** Sends SIGKILL to a worker, and waits until its replacement sends requests. */
+    /** Sends SIGKILL to a worker, and waits until its replacement has committed. */
     void replaceWorker(String name) {
         Incarnation worker = Objects.requireNonNull(workers.get(name));
         worker.process().checkAlive();

@@ -6,6 +6,7 @@ import io.varve.simulator.LatencyProfile;
 import io.varve.verify.check.CheckReport;
 import io.varve.verify.check.Checker;
 import io.varve.verify.history.History;
+import io.varve.verify.history.Marker;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -27,6 +28,7 @@ class FaultScenarioTest {
         History history = FaultTestRun.recordHistory(options, message -> {});
         history.writeTo(directory.resolve("history.jsonl"));
         CheckReport report = Checker.checkHistory(history, history.getOptions());
+        long firstFaultNanos = history.getMarkers(Marker.Kind.FAULT).get(0).timeNanos();
 
         assertThat(report.violations())
                 .as("Violations of the history in %s", directory)
@@ -34,6 +36,7 @@ class FaultScenarioTest {
         assertThat(report.faultCount())
                 .isGreaterThanOrEqualTo(scenario.getFaultGroups().size());
         assertThat(history.getCalls())
-                .anyMatch(call -> call.process().startsWith("worker") && call.findReceipt() != null);
+                .anyMatch(call -> call.process().startsWith("worker") && call.findReceipt() != null)
+                .anyMatch(call -> call.process().startsWith("worker") && call.invokeNanos() > firstFaultNanos);
     }
 }
