@@ -3,7 +3,7 @@
     <target>System.err</target>
     <encoder>
       <!-- Messages can contain users' names, whose control characters must not reach a terminal. -->
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%msg){'\p{Cc}', '?'}%n</pattern>
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%replace(%msg %kvp{NONE}){' \z', ''}){'\p{Cc}', '?'}%n</pattern>
       <charset>UTF-8</charset>
     </encoder>
   </appender>

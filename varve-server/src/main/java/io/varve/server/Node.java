@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.cluster.ClusterIdentity;
 import io.varve.engine.index.IndexCache;
+import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.Failures;
@@ -19,11 +20,14 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.membership.ControlLoop;
 import io.varve.server.placement.Coordinator;
+import io.varve.server.placement.NodeHealth;
 import io.varve.server.routing.ErrorResponses;
 import io.varve.server.routing.RequestRouter;
+import io.varve.server.routing.ShardRoute;
 import io.varve.storage.ConditionNotEnforcedException;
 import io.varve.storage.StoreProbe;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -117,6 +121,16 @@ public final class Node implements RequestHandler {
     /** Returns this node's view of the cluster, from memory. */
     public ClusterDescriptor getStatus() {
         return coordinator.getStatus().toBuilder().setStoreUri(storeUri).build();
+    }
+
+    /** The future does not complete after the node has stopped. */
+    public CompletableFuture<NodeHealth> readHealth() {
+        return coordinator.readHealth();
+    }
+
+    /** Returns all shards in index order, whether or not this node leads them. */
+    public List<Shard> getShards() {
+        return coordinator.getRoutes().stream().map(ShardRoute::getShard).toList();
     }
 
     @Override

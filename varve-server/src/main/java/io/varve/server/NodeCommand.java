@@ -2,6 +2,7 @@ package io.varve.server;
 
 import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.server.monitoring.JsonLogLayout;
 import io.varve.server.security.SecurityOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
@@ -103,6 +104,12 @@ public final class NodeCommand implements Callable<Integer> {
             description = "How long a leader may leave a probe unanswered before a takeover. Default: 400ms.")
     private Duration failureTimeout = NodeOptions.DEFAULT.failureTimeout();
 
+    @Option(
+            names = "--log-format",
+            paramLabel = "FORMAT",
+            description = "text, or json for one object on each line. Default: ${DEFAULT-VALUE}.")
+    private String logFormat = "text";
+
     @Mixin
     private SecurityOptions security = new SecurityOptions();
 
@@ -119,6 +126,12 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+        switch (logFormat) {
+            case "text" -> {}
+            case "json" -> JsonLogLayout.installLayout();
+            default ->
+                throw new ParameterException(commandLine, "--log-format is '" + logFormat + "'; expected text or json");
+        }
         CountDownLatch stopped = new CountDownLatch(1);
         try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
             NodeServer server = NodeServer.start(

@@ -15,6 +15,8 @@ import io.varve.protocol.v1.Response;
 import io.varve.server.http.HttpRoutes;
 import io.varve.server.http.HttpServer;
 import io.varve.server.http.JsonApi;
+import io.varve.server.monitoring.NodeMonitor;
+import io.varve.server.rpc.GuardedHandler;
 import io.varve.server.rpc.RpcServer;
 import io.varve.server.security.Authorizer;
 import io.varve.server.security.SecurityConfig;
@@ -30,6 +32,8 @@ public final class NodeServer implements AutoCloseable {
 
     private final SystemEnvironment environment = Startup.newEnvironment("varve-node");
     private final SystemEnvironment controlEnvironment = new SystemEnvironment("varve-control", 1, 1);
+    private final NodeMonitor monitor = new NodeMonitor();
+    private final GuardedHandler handler = new GuardedHandler(this::handleRequest, monitor.getResponseListener());
     private final GrpcTransport dataTransport;
     private final GrpcTransport controlTransport;
     private ServerSecurity security = ServerSecurity.DISABLED;
@@ -75,7 +79,7 @@ public final class NodeServer implements AutoCloseable {
 
     private synchronized void bindAddresses(NodeAddresses addresses, SecurityConfig securityConfig) {
         security = ServerSecurity.open(securityConfig);
-        rpcServer = RpcServer.start(addresses.rpc(), this::handleRequest, security);
+        rpcServer = RpcServer.start(addresses.rpc(), handler, security);
         address = addresses.formatRpcAddress(rpcServer.getPort());
         httpServer = HttpServer.start(addresses.http(), addresses.getHttpHost(), createRoutes(), security);
         httpAddress = addresses.formatHttpAddress(httpServer.getPort());
@@ -83,8 +87,9 @@ public final class NodeServer implements AutoCloseable {
 
     private HttpRoutes createRoutes() {
         HttpRoutes routes = new HttpRoutes();
-        Authorizer authorizer = new Authorizer(this::handleRequest);
+        Authorizer authorizer = new Authorizer(handler);
         new JsonApi(authorizer, environment.getBackgroundExecutor()).addRoutes(routes);
+        monitor.addRoutes(routes, environment.getBackgroundExecutor());
         return routes;
     }
 
@@ -107,7 +112,7 @@ public final class NodeServer implements AutoCloseable {
     private void startNode(ObjectStore store, NodeOptions options) {
         NodeRuntime runtime = new NodeRuntime(
                 environment,
-                store,
+                monitor.instrumentStore(store),
                 dataTransport,
                 controlTransport,
                 controlEnvironment.newEventLoop(),
@@ -116,6 +121,7 @@ public final class NodeServer implements AutoCloseable {
                 ProcessHandle.current().pid());
         Node openedNode = Startup.awaitResult(Node.open(runtime, options));
         node = openedNode;
+        monitor.startSampling(openedNode);
         Startup.awaitResult(openedNode.joinCluster());
     }
 
@@ -158,6 +164,7 @@ public final class NodeServer implements AutoCloseable {
             httpServer.close();
             httpServer = null;
         }
+        monitor.close();
         security.close();
         dataTransport.close();
         controlTransport.close();

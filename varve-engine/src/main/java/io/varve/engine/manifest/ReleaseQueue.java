@@ -36,6 +36,16 @@ public final class ReleaseQueue {
         RELEASES.put(decision.getBatch(), Keys.encode(name), entry.build());
     }
 
+    /** Counts the queued names, up to {@code maxCount}. */
+    public static int countDatabases(IndexView view, int maxCount) {
+        Cursor cursor = view.scan(Family.RELEASES, Keys.encode(""), Keys.getNamesEnd());
+        int count = 0;
+        while (count < maxCount && cursor.next()) {
+            count++;
+        }
+        return count;
+    }
+
     /** Scans up to {@code maxEntryCount} entries of the first queued name from {@code minName} on, if there is one. */
     public static Optional<Step> runStep(Decision decision, String minName, int maxEntryCount) {
         IndexView view = decision.getView();

@@ -3,6 +3,7 @@ package io.varve.engine.reclaim;
 import io.varve.engine.format.SweepEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
@@ -46,6 +47,14 @@ public final class SweepSchedule {
                 .setSweepCount(MAX_SWEEP_COUNT)
                 .build();
         putSweep(decision.getBatch(), new Sweep(dueMillis, lastSweep));
+    }
+
+    /** Returns how long the oldest queued sweep has been due at {@code shardTimeMillis}, or zero if none is due. */
+    public static long getDelayMillis(IndexView view, long shardTimeMillis) {
+        Cursor cursor = view.scan(Family.SWEEPS, Keys.encode(0), Keys.encode(shardTimeMillis + 1));
+        return cursor.next()
+                ? shardTimeMillis - ByteBuffer.wrap(cursor.getKey()).getLong()
+                : 0;
     }
 
     static List<Sweep> findDueSweeps(Decision decision) {

@@ -24,6 +24,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -174,6 +175,17 @@ public final class Shard {
     public ShardStatus getStatus() {
         Leader current = leader;
         return current == null ? NOT_LEADING : current.getEpoch().getStatus();
+    }
+
+    /** Reads the leader's statistics. The result is empty if this process does not lead. */
+    public CompletableFuture<Optional<ShardStatistics>> readStatistics() {
+        return CompletableFuture.completedFuture(Optional.ofNullable(leader))
+                .thenComposeAsync(
+                        current -> current.isEmpty()
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : ShardStatistics.readFrom(current.get().getEpoch())
+                                        .thenApply(Optional::of),
+                        eventLoop);
     }
 
     private void dispatchRequest(Request request, CompletableFuture<Response> reply) {

@@ -120,6 +120,19 @@ public final class Coordinator {
         return status.get();
     }
 
+    /** The future does not complete after the node has stopped. */
+    public CompletableFuture<NodeHealth> readHealth() {
+        return CompletableFuture.supplyAsync(
+                () -> new NodeHealth(
+                        phase == Phase.RUNNING,
+                        membership.getHeartbeat().isStoreImpaired(),
+                        controllers.stream()
+                                .map(ShardController::getCounts)
+                                .reduce(LeadershipCounts::plus)
+                                .orElseThrow()),
+                loop);
+    }
+
     private void runTick() {
         loop.schedule(TICK_MILLIS, this::runTick);
         updateState();

@@ -73,6 +73,10 @@ final class ShardController {
     /** The last epoch that this node gave up voluntarily. */
     private long releasedEpoch;
 
+    private long takeoverCount;
+    private long failoverCount;
+    private long lossCount;
+
     ShardController(
             ControlLoop loop,
             ClusterView view,
@@ -101,6 +105,10 @@ final class ShardController {
     @Nullable
     NodeDescriptor getMonitoredLeader() {
         return rank == NO_RANK || leader.getEpoch() == 0 ? null : leader.getNode();
+    }
+
+    LeadershipCounts getCounts() {
+        return new LeadershipCounts(takeoverCount, failoverCount, lossCount);
     }
 
     boolean isStandby() {
@@ -154,6 +162,7 @@ final class ShardController {
 
     private void recordLoss() {
         if (state == State.LEADING) {
+            lossCount++;
             takeoverBackoff.recordFailure();
             setState(State.NOT_LEADING);
         }
@@ -194,6 +203,7 @@ final class ShardController {
             lastHealthyMillis = nowMillis;
         }
         if (isDue && takeoverBackoff.hasElapsed()) {
+            failoverCount += leader.getEpoch() == 0 ? 0 : 1;
             takeOver(leader.getEpoch());
         }
     }
@@ -211,6 +221,7 @@ final class ShardController {
             boolean isLeading =
                     view.isSelf(leader.getNode()) && shard.getStatus().isLeader();
             if (isLeading) {
+                takeoverCount++;
                 LOGGER.debug(
                         "Took over shard {} in epoch {} after {} ms",
                         index,

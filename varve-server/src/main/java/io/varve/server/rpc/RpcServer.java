@@ -13,11 +13,8 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.ServerCalls;
-import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.grpc.GrpcSettings;
-import io.varve.protocol.runtime.Futures;
-import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.RequestBatch;
@@ -29,17 +26,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the Varve and Peer services, with gRPC health and reflection. The handler runs on network threads. */
 public final class RpcServer implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
     /** More threads sleep and wake more often, which costs more CPU for each request (journal/rpc-batching.md). */
     private static final int MAX_THREAD_COUNT = 4;
 
@@ -55,7 +48,7 @@ public final class RpcServer implements AutoCloseable {
     private volatile boolean isClosing;
 
     private RpcServer(InetSocketAddress address, RequestHandler handler, ServerSecurity security) {
-        CallGuard guard = new CallGuard(security.getAuthenticator(), request -> invokeHandler(handler, request));
+        CallGuard guard = new CallGuard(security.getAuthenticator(), handler);
         ServerCredentials credentials = security.findKeyManager()
                 .map(keyManager ->
                         TlsServerCredentials.newBuilder().keyManager(keyManager).build())
@@ -92,10 +85,13 @@ public final class RpcServer implements AutoCloseable {
 
     /** Listens on {@code address}, or throws {@link UncheckedIOException}. Port zero selects a free port. */
     public static RpcServer start(InetSocketAddress address, RequestHandler handler) {
-        return start(address, handler, ServerSecurity.DISABLED);
+        return start(
+                address,
+                new GuardedHandler(handler, (request, response, durationNanos) -> {}),
+                ServerSecurity.DISABLED);
     }
 
-    public static RpcServer start(InetSocketAddress address, RequestHandler handler, ServerSecurity security) {
+    public static RpcServer start(InetSocketAddress address, GuardedHandler handler, ServerSecurity security) {
         RpcServer rpcServer = new RpcServer(address, handler, security);
         try {
             rpcServer.server.start();
@@ -164,19 +160,5 @@ public final class RpcServer implements AutoCloseable {
             }
         }
         throw new IllegalStateException("Call started outside the event loops, on " + Thread.currentThread());
-    }
-
-    /** Keeps a defect in one request from failing the other requests of its stream. */
-    private static CompletableFuture<Response> invokeHandler(RequestHandler handler, Request request) {
-        try {
-            return handler.handle(request).exceptionally(RpcServer::reportHandlerError);
-        } catch (RuntimeException e) {
-            return CompletableFuture.completedFuture(reportHandlerError(e));
-        }
-    }
-
-    private static Response reportHandlerError(Throwable error) {
-        LOGGER.error("Request handler failed", error);
-        return Failures.newResponse(FailureCode.INTERNAL, "Request handler failed: " + Futures.unwrapCause(error));
     }
 }

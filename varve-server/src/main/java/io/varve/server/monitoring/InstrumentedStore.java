@@ -1,0 +1,122 @@
+package io.varve.server.monitoring;
+
+import static java.util.Objects.requireNonNull;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Measures every request to a store, including hedges and retries. */
+final class InstrumentedStore implements ObjectStore {
+    private enum Operation {
+        GET,
+        PUT,
+        LIST,
+        DELETE
+    }
+
+    private final ObjectStore store;
+    private final Map<Operation, DistributionDataPoint> durations;
+    private final Map<Operation, CounterDataPoint> errors;
+    private final Map<Operation, CounterDataPoint> byteCounts;
+
+    InstrumentedStore(ObjectStore store, PrometheusRegistry registry) {
+        this.store = store;
+        Set<Operation> operations = EnumSet.allOf(Operation.class);
+        Histogram histogram = Instruments.newDurationHistogram(
+                        "varve_store_request_duration_seconds", "Latency of store requests.")
+                .labelNames("operation")
+                .register(registry);
+        durations = Instruments.createSeries(operations, histogram::labelValues);
+        errors = Instruments.registerCounters(
+                registry,
+                "varve_store_errors_total",
+                "Store requests that failed or have an unknown result.",
+                "operation",
+                operations);
+        byteCounts = Instruments.registerCounters(
+                registry,
+                "varve_store_bytes_total",
+                "Object bytes received and sent.",
+                "operation",
+                EnumSet.of(Operation.GET, Operation.PUT));
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        return measureRequest(Operation.GET, () -> store.get(key, range), result -> false)
+                .thenApply(result -> {
+                    result.ifPresent(object -> countBytes(Operation.GET, object.bytes()));
+                    return result;
+                });
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return measureWrite(bytes, () -> store.putIfAbsent(key, bytes));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return measureWrite(bytes, () -> store.compareAndSwap(key, token, bytes));
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+        return measureRequest(Operation.LIST, () -> store.list(prefix, continuation), page -> false);
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        return measureRequest(
+                Operation.DELETE,
+                () -> store.delete(keys),
+                result -> !result.failures().isEmpty());
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private CompletableFuture<WriteResult> measureWrite(
+            ByteBuffer bytes, Supplier<CompletableFuture<WriteResult>> request) {
+        countBytes(Operation.PUT, bytes);
+        return measureRequest(Operation.PUT, request, WriteResult.Unknown.class::isInstance);
+    }
+
+    private void countBytes(Operation operation, ByteBuffer bytes) {
+        requireNonNull(byteCounts.get(operation)).inc(bytes.remaining());
+    }
+
+    private <T> CompletableFuture<T> measureRequest(
+            Operation operation, Supplier<CompletableFuture<T>> request, Predicate<T> isError) {
+        long startNanos = System.nanoTime();
+        CompletableFuture<T> reply = request.get();
+        reply.whenComplete((result, error) -> {
+            requireNonNull(durations.get(operation)).observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+            if (error != null || isError.test(result)) {
+                requireNonNull(errors.get(operation)).inc();
+            }
+        });
+        return reply;
+    }
+}

@@ -1,0 +1,55 @@
+package io.varve.server.rpc;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a defect in one request from failing the other requests of its stream, and reports each response to a listener.
+ * Both share one completion stage, because this is on the commit path.
+ */
+public final class GuardedHandler implements RequestHandler {
+    /** Runs on the thread that completes the response, and must not block. */
+    public interface ResponseListener {
+        void onResponse(Request request, Response response, long durationNanos);
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(GuardedHandler.class);
+
+    private final RequestHandler handler;
+    private final ResponseListener listener;
+
+    public GuardedHandler(RequestHandler handler, ResponseListener listener) {
+        this.handler = handler;
+        this.listener = listener;
+    }
+
+    @Override
+    public CompletableFuture<Response> handle(Request request) {
+        long startNanos = System.nanoTime();
+        return invokeHandler(request).handle((result, error) -> {
+            Response response = error == null ? result : reportError(error);
+            listener.onResponse(request, response, System.nanoTime() - startNanos);
+            return response;
+        });
+    }
+
+    private CompletableFuture<Response> invokeHandler(Request request) {
+        try {
+            return handler.handle(request);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static Response reportError(Throwable error) {
+        LOGGER.error("Request handler failed", error);
+        return Failures.newResponse(FailureCode.INTERNAL, "Request handler failed: " + Futures.unwrapCause(error));
+    }
+}

@@ -1,0 +1,19 @@
+const TIMEOUT_MS = 10000;
+const headers = { "Content-Type": "application/json" };
+
+export function setToken(token) {
+  headers.Authorization = `Bearer ${token}`;
+}
+
+export const hasToken = () => "Authorization" in headers;
+
+/** Throws an Error whose code is the FailureCode, if the node answered with one. */
+export async function fetchJson(path, options = {}) {
+  // Without "omit", status 401 would open the browser's own password dialog.
+  const response = await fetch(path, { ...options, headers, credentials: "omit", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const body = await response.json();
+  if (body.failure) throw Object.assign(new Error(body.failure.message), { code: body.failure.code });
+  return body;
+}
+
+export const callOperation = (name, fields) => fetchJson(`v1/${name}`, { method: "POST", body: JSON.stringify(fields) });

@@ -1,0 +1,107 @@
+package io.varve.server.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.client.Database;
+import io.varve.client.Transaction;
+import io.varve.client.VarveClient;
+import io.varve.client.VersionConflictException;
+import io.varve.engine.shard.EngineOptions;
+import io.varve.protocol.RequestId;
+import io.varve.server.NodeServer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.logging.LogType;
+
+class StatusPageTest {
+    private static final String MARKUP = "<img src=x onerror=alert(1)>";
+    private static final String NAME = "acme/" + MARKUP;
+    private static final byte[] CONTENT = {1};
+
+    @Test
+    void tenantSignsInAndInspectsOnlyItsOwnDatabases(@TempDir Path directory) throws Exception {
+        try (Browser browser = Browser.start();
+                MonitoredCluster cluster = new MonitoredCluster(directory)) {
+            NodeServer node = cluster.startNode(EngineOptions.DEFAULT);
+            checkSignIn(browser, node);
+            try (VarveClient client = cluster.connectClient(node)) {
+                for (String name : List.of("other-tenant", NAME)) {
+                    client.createDatabase(name);
+                    for (int version = 1; version <= 12; version++) {
+                        client.getDatabase(name)
+                                .newCommit()
+                                .addBlock(MARKUP, CONTENT)
+                                .idempotencyKey("job-" + version)
+                                .message(MARKUP)
+                                .commit();
+                    }
+                }
+                checkDatabase(browser, client.getDatabase(NAME));
+                checkOutcomes(browser, client.getDatabase(NAME));
+            }
+            browser.submitText("#database", "other-tenant");
+            browser.waitForText("#history", "lacks the");
+
+            browser.waitForText("#latency-chart", "99th percentile");
+            assertThat((String) browser.driver()
+                            .executeScript("return document.querySelector('#latency-chart path').getAttribute('d')"))
+                    .matches("M[0-9.,MLh]+");
+            assertThat(browser.driver().manage().logs().get(LogType.BROWSER))
+                    .as("script errors and policy violations")
+                    .allMatch(entry -> entry.getMessage().matches(".* status of 40[13] .*"));
+
+            node.close();
+            browser.waitForText("#error", "out of date");
+            assertThat(browser.findElement("#readiness").getText()).isEmpty();
+        }
+    }
+
+    private static void checkSignIn(Browser browser, NodeServer node) throws Exception {
+        browser.driver().get("http://" + node.getHttpAddress() + "/");
+        browser.waitForText("#login", "requires a token");
+        browser.submitText("#token", "incorrect");
+        browser.waitForText("#error", "refused the token");
+        browser.submitText("#token", MonitoredCluster.TENANT_TOKEN.getSecret());
+        browser.waitForText("#readiness", "Ready");
+        assertThat(browser.waitForText("#nodes", "0, 1, 2, 3")).contains(node.getAddress() + " (this node)");
+    }
+
+    private static void checkDatabase(Browser browser, Database database) throws Exception {
+        try (Transaction transaction = database.beginTransaction()) {
+            assertThat(browser.waitForText("#busiest", NAME)).doesNotContain("other-tenant");
+            browser.findElement("#busiest button").click();
+            browser.waitForText("#transactions", transaction.getId());
+        }
+        assertThat(browser.waitForText("#history", "job-12"))
+                .contains(MARKUP + ": +1")
+                .doesNotContain("job-2");
+        assertThat(browser.driver().findElements(By.tagName("img"))).isEmpty();
+        browser.findElement("#history button").click();
+        assertThat(browser.waitForText("#history", "job-2")).doesNotContain("job-3");
+    }
+
+    private static void checkOutcomes(Browser browser, Database database) throws Exception {
+        RequestId refusedId = RequestId.generate();
+        assertThatThrownBy(() -> database.newCommit()
+                        .addBlock("events", CONTENT)
+                        .expectVersion(1)
+                        .idempotencyKey("refused")
+                        .requestId(refusedId)
+                        .commit())
+                .isInstanceOf(VersionConflictException.class);
+
+        browser.submitText("#outcome-identity", "job-7");
+        browser.waitForText("#outcome", "Committed Version 7,");
+        browser.submitText("#outcome-identity", "unused");
+        browser.waitForText("#outcome", "Not found");
+        browser.submitText("#outcome-identity", "refused");
+        browser.waitForText("#outcome", "Fenced");
+        browser.findElement("option[value=request_id]").click();
+        browser.submitText("#outcome-identity", refusedId.toString());
+        browser.waitForText("#outcome", "VERSION_CONFLICT");
+    }
+}
