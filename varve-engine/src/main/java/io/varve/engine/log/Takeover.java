@@ -15,6 +15,9 @@ public final class Takeover {
 
     private static final long MIN_COMPETITOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Slow writes or a pause inflate the latency estimate, and the competitor may be dead. */
+    private static final long MAX_COMPETITOR_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ShardLog log;
     private final LogReplica replica;
     private final SlotSealer sealer;
@@ -84,7 +87,7 @@ public final class Takeover {
                 MIN_COMPETITOR_WAIT_NANOS,
                 COMPETITOR_WAIT_FACTOR * store.getHedgePolicy().getWriteLatencyNanos());
         CompletableFuture<Void> elapsed = new CompletableFuture<>();
-        store.getEventLoop().schedule(delayNanos, () -> elapsed.complete(null));
+        store.getEventLoop().schedule(Math.min(delayNanos, MAX_COMPETITOR_WAIT_NANOS), () -> elapsed.complete(null));
         return elapsed;
     }
 }
