@@ -30,7 +30,7 @@ public record IndexOptions(int pageBytes, int fileBytes, int mergeFanIn) {
 
     /** Returns the record bytes after which long work yields to commits. Tiny files give many steps in simulations. */
     public int getStepBytes() {
-        return Math.max(1, fileBytes / 64);
+        return Math.max(256, fileBytes / 64);
     }
 
     /** Returns the size below which sections share a file and runs belong to the lowest merge tier. */

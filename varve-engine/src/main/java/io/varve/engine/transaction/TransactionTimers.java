@@ -31,6 +31,9 @@ public final class TransactionTimers {
     /** No timer is due before this, so a scan skips the tombstones of earlier ones. */
     private long firstDueMillis;
 
+    /** Follows what recent steps completed, because a step loads the index pages of every timer that it selects. */
+    private int timerLimit = MAX_TIMERS_PER_STEP;
+
     public TransactionTimers(StateMachine stateMachine, LongSupplier graceMillis, Duration retention) {
         this.stateMachine = stateMachine;
         this.graceMillis = graceMillis;
@@ -40,6 +43,9 @@ public final class TransactionTimers {
     /** Runs the timers that are due, in steps of bounded size. Calls must not overlap. */
     public CompletableFuture<Void> runDueTimers() {
         return stateMachine.decide(decision -> new Step(decision).runTimers()).thenCompose(step -> {
+            timerLimit = step.isTruncated
+                    ? Math.min(MAX_TIMERS_PER_STEP, 2 * (step.completedCount + 1))
+                    : MAX_TIMERS_PER_STEP;
             if (step.isTruncated) {
                 return runDueTimers();
             }
@@ -53,6 +59,7 @@ public final class TransactionTimers {
         private final IndexView view;
         private final long cutoffMillis;
         private int journalBytes;
+        private int completedCount;
         private boolean isTruncated;
 
         Step(Decision decision) {
@@ -68,11 +75,12 @@ public final class TransactionTimers {
             Cursor timers =
                     view.scan(Family.TRANSACTION_TIMERS, Keys.encode(firstDueMillis), Keys.encode(cutoffMillis + 1));
             List<Runnable> actions = new ArrayList<>();
-            while (actions.size() < MAX_TIMERS_PER_STEP && timers.next()) {
+            while (actions.size() < timerLimit && timers.next()) {
                 TransactionKey key = TransactionKey.decodeTimerKey(timers.getKey());
                 actions.add(() -> runTimer(TransactionState.load(view, key)));
             }
-            isTruncated = actions.size() == MAX_TIMERS_PER_STEP;
+            isTruncated = actions.size() == timerLimit;
+            completedCount = actions.size();
             // Loads the pages of all transactions in parallel. After a miss, the whole decision runs again.
             view.prefetch(actions);
             return this;
@@ -93,6 +101,7 @@ public final class TransactionTimers {
             while (entries.hasNext()) {
                 if (journalBytes >= decision.getStepBytes()) {
                     isTruncated = true;
+                    completedCount--;
                     return;
                 }
                 JournalEntry entry = entries.next();
