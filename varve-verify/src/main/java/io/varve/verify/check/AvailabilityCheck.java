@@ -57,9 +57,8 @@ final class AvailabilityCheck {
         if (context.isAfterHealing(call)) {
             context.reportViolation(NO_PROGRESS, "A call that began after the faults ended got no answer", call);
         } else if (isUncertain
-                && !call.hasError(FailureCode.CORRUPT_DATA)
+                && !mayEndEarly(call)
                 && durationMillis < RunContext.allowForFastClock(context.options.clientTimeoutMillis())) {
-            // Only corruption ends a call at once.
             context.reportViolation(UNJUSTIFIED_UNCERTAIN, "The client stopped re-sending before its timeout", call);
         } else if (!isUncertain && context.options.ordinaryFailover()) {
             context.reportViolation(
@@ -67,6 +66,14 @@ final class AvailabilityCheck {
                     "A call got no answer during an ordinary failover",
                     call);
         }
+    }
+
+    /** Corruption is not retried, and a staging call reports the failure of a batch that an earlier call sent. */
+    private static boolean mayEndEarly(RecordedCall call) {
+        return call.hasError(FailureCode.CORRUPT_DATA)
+                || (call.call() instanceof ClientCall.TransactionCall transaction
+                        && (transaction.step() == ClientCall.TransactionStep.STAGE
+                                || transaction.step() == ClientCall.TransactionStep.SAVEPOINT));
     }
 
     private static void checkReadsContinue(RunContext context, Marker start, Marker end) {

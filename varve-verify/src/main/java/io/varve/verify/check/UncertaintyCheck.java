@@ -48,7 +48,9 @@ final class UncertaintyCheck {
                 : call.call().transactionId();
         long ageMillis = TimeUnit.NANOSECONDS.toMillis(call.completeNanos() - call.invokeNanos());
         if (!savedId.isEmpty()) {
-            ageMillis += call.wallClockMillis() - RequestId.parse(savedId).getIssueTimeMillis();
+            // After a backward clock jump, the id of the call is older than that of its transaction.
+            ageMillis += Math.max(
+                    0, call.wallClockMillis() - RequestId.parse(savedId).getIssueTimeMillis());
         }
         return ageMillis + context.options.maxClockSkewMillis() + ROUNDING_MILLIS
                 >= context.options.ledgerRetentionMillis();

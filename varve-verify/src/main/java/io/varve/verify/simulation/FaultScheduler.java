@@ -27,7 +27,6 @@ import java.util.function.UnaryOperator;
  */
 final class FaultScheduler {
     private static final int RECOVERY_SECONDS = 6;
-    private static final int MAX_FAULT_MILLIS = 6000;
 
     /** A fault of one process. */
     private enum ProcessFault {
@@ -56,19 +55,22 @@ final class FaultScheduler {
     private final Consumer<String> listener;
     private final List<Runnable> enabledFaults = new ArrayList<>();
     private final long meanGapNanos;
+    private final long maxFaultMillis;
     private final int maxDelayMillis;
     private boolean isHealed;
 
     /** Creates a scheduler that passes the description of each fault to {@code listener}. */
-    FaultScheduler(SimulatedCluster cluster, Duration maxClockSkew, Consumer<String> listener) {
+    FaultScheduler(SimulatedCluster cluster, SimulationSettings settings, Consumer<String> listener) {
         this.cluster = cluster;
         this.listener = listener;
         environment = cluster.getEnvironment();
         sampler = new Sampler(environment.getRandom());
         storeFaults = cluster.getStore().getFaults();
         messageFaults = cluster.getNetwork().getFaults();
-        maxSkewMillis = maxClockSkew.toMillis();
-        meanGapNanos = sampler.drawDuration(150, 1000).toNanos();
+        maxSkewMillis = settings.maxClockSkew().toMillis();
+        maxFaultMillis = settings.faultDuration().toMillis();
+        meanGapNanos =
+                sampler.drawDuration(maxFaultMillis / 40, maxFaultMillis / 5).toNanos();
         maxDelayMillis = sampler.chooseValue(2000, 2000, 5000, 15_000);
         enableFaults(FaultKind.values(), this::startStoreFault);
         enableFaults(MessageFault.values(), this::startMessageFault);
@@ -283,7 +285,7 @@ final class FaultScheduler {
     }
 
     private void scheduleEnd(String description, Cancellable... faults) {
-        Duration duration = sampler.drawDuration(200, MAX_FAULT_MILLIS);
+        Duration duration = sampler.drawDuration(200, maxFaultMillis);
         applyFault(
                 description + " for " + duration.toMillis() + " ms",
                 () -> environment.schedule(

@@ -19,8 +19,8 @@ import org.slf4j.helpers.MessageFormatter;
 final class LogInterceptor extends TurboFilter {
     private static final ThreadLocal<@Nullable Trace> TRACE = new ThreadLocal<>();
 
-    /** Injected faults cause only Varve's own exception types. */
-    private static final Pattern JDK_EXCEPTION = Pattern.compile("\\bjava\\.[\\w.]+(Exception|Error)");
+    /** Injected faults cause only cancellations and Varve's own exception types. */
+    private static final Pattern JDK_EXCEPTION = Pattern.compile("\\bjava\\.[\\w.]+(?<!Cancellation)(Exception|Error)");
 
     static {
         ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new LogInterceptor());

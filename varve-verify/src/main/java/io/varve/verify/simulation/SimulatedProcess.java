@@ -1,5 +1,7 @@
 package io.varve.verify.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
@@ -35,6 +37,10 @@ final class SimulatedProcess implements EventLoop {
 
     ProcessEnvironment getEnvironment() {
         return environment;
+    }
+
+    Node getNode() {
+        return requireNonNull(node);
     }
 
     boolean isAlive() {

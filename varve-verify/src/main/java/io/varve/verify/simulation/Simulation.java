@@ -5,6 +5,7 @@ import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.verify.check.CheckReport;
 import io.varve.verify.check.Checker;
 import io.varve.verify.history.FinalRead;
@@ -21,12 +22,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run: a workload under random faults, a healed phase that must make progress, and the checks of both. */
 public final class Simulation {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Simulation.class);
     private static final Duration START_DURATION = Duration.ofMillis(1200);
     private static final Duration HEALED_DURATION = Duration.ofSeconds(1);
-    private static final Duration FIRST_AUDIT_DELAY = Duration.ofSeconds(8);
+    private static final Duration AUDIT_DELAY = Duration.ofSeconds(8);
+    private static final int CONVERGENCE_SECONDS = 120;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(15);
 
     /** Sweeps write log records themselves, so even an idle shard has a few segments and index files to delete. */
@@ -63,8 +68,12 @@ public final class Simulation {
 
     private void runPhases() {
         trace.recordEvent(0, settings::toString);
-        List<Runnable> phases =
-                List.of(this::runFaultPhase, this::runHealedPhase, this::auditReclamation, this::checkHistory);
+        List<Runnable> phases = List.of(
+                this::runFaultPhase,
+                this::runHealedPhase,
+                this::auditReclamation,
+                this::checkClusterViews,
+                this::checkHistory);
         for (Runnable phase : phases) {
             if (trace.getViolations().isEmpty()) {
                 phase.run();
@@ -78,13 +87,16 @@ public final class Simulation {
         // Some runs have faults during the initialization of the store.
         environment.runFor(sampler.drawBoolean(0.1) ? Duration.ZERO : START_DURATION);
         IntStream.range(0, settings.workerCount()).forEach(index -> workers.add(startWorker(index)));
-        FaultScheduler faults = new FaultScheduler(
-                cluster, settings.maxClockSkew(), fault -> recorder.recordMarker(Marker.Kind.FAULT, fault));
+        FaultScheduler faults =
+                new FaultScheduler(cluster, settings, fault -> recorder.recordMarker(Marker.Kind.FAULT, fault));
         faults.start();
         long endNanos = environment.nanoTime() + settings.faultDuration().toNanos();
         while (environment.nanoTime() < endNanos) {
             environment.runFor(sampler.drawDuration(200, 3000));
             restartProcesses();
+            if (sampler.drawBoolean(0.08) && trace.getCount("written.cluster") > 0) {
+                startOnlineFsck();
+            }
         }
         faults.heal();
         CompletableFuture<?> stopped = stopWorkloads();
@@ -94,6 +106,22 @@ public final class Simulation {
             faults.heal();
         }
         awaitStep("The calls of the fault phase", stopped);
+    }
+
+    /** Fsck must not mistake concurrent reclamation for a loss. Store faults can make it fail or report corruption. */
+    private void startOnlineFsck() {
+        SimulatedProcess process = cluster.startProcess("fsck");
+        Fsck.checkStore(cluster.getStore().connect(process), process.getEnvironment())
+                .whenComplete((report, error) -> {
+                    if (error != null) {
+                        LOGGER.warn(
+                                "Fsck failed: {}", Futures.unwrapCause(error).toString());
+                    } else if (report.missingObjectCount() + report.missingBlockCount() > 0) {
+                        trace.addViolation("DAMAGED_STORE", report.toString());
+                    } else {
+                        trace.addCount("run.online_fscks", 1);
+                    }
+                });
     }
 
     /** Reuses the clients of the fault phase, whose state must have recovered too. */
@@ -129,7 +157,7 @@ public final class Simulation {
     }
 
     private void auditReclamation() {
-        environment.runFor(FIRST_AUDIT_DELAY);
+        environment.runFor(AUDIT_DELAY);
         StoreAuditor auditor = new StoreAuditor(
                 newReader(),
                 settings.workload().getDatabaseNames(),
@@ -142,18 +170,40 @@ public final class Simulation {
         }
     }
 
-    /** Checks at doubling intervals, because that is how sweeps find the objects that landed late. */
     private void checkGarbageCollection() {
-        for (Duration delay = FIRST_AUDIT_DELAY; delay.compareTo(STEP_TIMEOUT) < 0; delay = delay.multipliedBy(2)) {
+        for (int round = 0; round < STEP_TIMEOUT.dividedBy(AUDIT_DELAY); round++) {
             FsckReport report =
                     environment.await(Fsck.checkStore(cluster.getStore().getObjects(), environment));
             if (report.garbageObjectCount() <= MAX_GARBAGE_COUNT) {
                 return;
             }
-            environment.runFor(delay);
+            environment.runFor(AUDIT_DELAY);
         }
         trace.addViolation(
                 "LEAKED_OBJECT", "More than " + MAX_GARBAGE_COUNT + " replaced segments and index files remain");
+    }
+
+    private void checkClusterViews() {
+        // A node that was terminated in the fault phase may have exited only now.
+        cluster.restartNodes();
+        environment.runFor(START_DURATION.multipliedBy(3));
+        List<ClusterDescriptor> views = List.of();
+        for (int second = 0; second < CONVERGENCE_SECONDS; second++) {
+            views = cluster.getNodes().stream()
+                    .map(node -> node.getNode().getStatus().toBuilder()
+                            .clearResponderId()
+                            .build())
+                    .distinct()
+                    .toList();
+            if (views.size() == 1
+                    && views.get(0).getNodesCount() == settings.nodeCount()
+                    && views.get(0).getShardsList().stream()
+                            .allMatch(shard -> shard.getLeaderId().equals(shard.getPreferredLeaderId()))) {
+                return;
+            }
+            environment.runFor(Duration.ofSeconds(1));
+        }
+        trace.addViolation("NO_PROGRESS", "The nodes do not agree on a settled placement: " + views);
     }
 
     private VarveClient newReader() {

@@ -24,7 +24,9 @@ record SimulationSettings(
     static final int INLINE_COMMIT_BYTES = 1024;
 
     static SimulationSettings drawSettings(Sampler sampler) {
-        boolean hasLongTimeout = sampler.drawBoolean(0.5);
+        // Long runs fill log directories, and outlast the timeouts of takeovers, uploads and node records.
+        boolean isLongRun = sampler.drawBoolean(0.04);
+        boolean hasLongTimeout = isLongRun || sampler.drawBoolean(0.5);
         EngineOptions engineOptions = EngineOptions.DEFAULT
                 .withLedgerRetention(sampler.drawBoolean(0.25) ? Duration.ofDays(7) : sampler.drawDuration(500, 8000))
                 .withCheckpointInterval(sampler.drawDuration(30, 400))
@@ -40,8 +42,8 @@ record SimulationSettings(
                 .indexCacheBytes(sampler.chooseValue(16 << 10, 128 << 10, 16 << 20, 16 << 20))
                 // Caffeine's eviction is randomized, so the block cache holds either nothing or everything.
                 .blockCacheBytes(sampler.chooseValue(0, 0, 1 << 30))
-                // A budget that is always exhausted would time out calls with a short timeout even without faults.
-                .pendingRequestBytes(hasLongTimeout && sampler.drawBoolean(0.3) ? 8 << 10 : 64 << 20)
+                // With a short timeout or a long final read, a tiny budget fails calls even without faults.
+                .pendingRequestBytes(hasLongTimeout && !isLongRun && sampler.drawBoolean(0.3) ? 8 << 10 : 64 << 20)
                 .failureTimeout(sampler.drawDuration(100, 600))
                 .build();
         return new SimulationSettings(
@@ -61,7 +63,7 @@ record SimulationSettings(
                         .withLease(sampler.drawDuration(1000, 4000)),
                 hasLongTimeout ? Duration.ofSeconds(30) : sampler.drawDuration(1500, 5000),
                 sampler.drawBoolean(0.5) ? Duration.ZERO : sampler.drawDuration(50, 20_000),
-                sampler.drawDuration(2500, 9000));
+                isLongRun ? sampler.drawDuration(30_000, 120_000) : sampler.drawDuration(3000, 8000));
     }
 
     CheckOptions toCheckOptions() {

@@ -3,7 +3,11 @@ package io.varve.verify.simulation;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.RootFooter;
+import io.varve.engine.format.StoredEpoch;
 import io.varve.engine.index.IndexWriter;
+import io.varve.engine.log.EpochId;
+import io.varve.engine.log.LogPosition;
+import io.varve.engine.log.ShardLayout;
 import io.varve.engine.store.Footer;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
@@ -14,6 +18,7 @@ import io.varve.storage.memory.MemoryObjectStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -83,12 +88,40 @@ final class StoreInvariants {
                     "'%s' changed from %s to %s (R7)"
                             .formatted(key, Message.formatProto(previous.footer()), Message.formatProto(footer)));
         }
+        if (epochIncrease > 0 && !isEpochOnChain(prefix, footer)) {
+            trace.addViolation(
+                    "FALSE_EPOCH",
+                    "No seal after the checkpoint names the epoch of " + Message.formatProto(footer) + " (R6)");
+        }
         trace.addCount(epochIncrease > 0 ? "engine.takeovers" : "engine.checkpoints", 1);
         trace.addCount("engine.runs_merged_or_trimmed", Math.max(0, previous.runCount() - root.runCount()));
     }
 
+    private boolean isEpochOnChain(String prefix, RootFooter root) {
+        StoredEpoch epoch = root.getCheckpoint().getEpoch();
+        long slot = root.getCheckpoint().getSlot();
+        while (!epoch.equals(root.getEpoch())) {
+            String key = prefix
+                    + ShardLayout.getSlotName(
+                            new LogPosition(new EpochId(epoch.getNumber(), epoch.getSuffix()), slot++, 0));
+            Optional<Footer> footer = objects.get(key, ByteRange.all()).join().map(object -> decodeFooter(key, object));
+            if (footer.isEmpty()) {
+                return false;
+            }
+            if (footer.get().type() == ObjectType.SEAL) {
+                epoch = footer.get().parse(ObjectType.SEAL, StoredEpoch.parser());
+                slot = 0;
+            }
+        }
+        return true;
+    }
+
+    private static Footer decodeFooter(String key, StoredObject object) {
+        return ObjectFormat.detectFormat(key, object).decodeFooter(key, object);
+    }
+
     private static PublishedRoot decodeRoot(String key, StoredObject object) {
-        Footer footer = ObjectFormat.detectFormat(key, object).decodeFooter(key, object);
+        Footer footer = decodeFooter(key, object);
         ByteString body = ByteString.copyFrom(object.bytes().duplicate(), (int) footer.bodySize());
         IndexManifest manifest = ObjectFormat.parseMessage(key, body, IndexManifest.parser());
         return new PublishedRoot(

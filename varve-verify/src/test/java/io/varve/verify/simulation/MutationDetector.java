@@ -26,7 +26,7 @@ public final class MutationDetector {
                                 scenarioClass.getDeclaredConstructor().newInstance();
                         method.invoke(scenario);
                         scenario.checkInvariants();
-                    } catch (InvocationTargetException e) {
+                    } catch (InvocationTargetException | AssertionError e) {
                         names.add(method.getName());
                     }
                 }

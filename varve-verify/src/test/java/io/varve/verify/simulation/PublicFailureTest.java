@@ -76,7 +76,7 @@ final class PublicFailureTest extends ScenarioTestBase {
         SimulatedProcess leader = findLeader();
         storeFaults.injectOnce(
                 FaultKind.APPLIED_LATE, Duration.ofSeconds(5), request -> request.isWriteOf(KeyClass.LOG));
-        storeFaults.addRule(FaultKind.REQUEST_LOST, () -> Duration.ZERO, request -> request.isWriteOf(KeyClass.LOG));
+        failStoreRequests(request -> request.isWriteOf(KeyClass.LOG));
 
         UncertainOutcomeException error = catchThrowableOfType(
                 UncertainOutcomeException.class,

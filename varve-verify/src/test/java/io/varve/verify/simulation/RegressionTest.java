@@ -42,6 +42,30 @@ final class RegressionTest extends ScenarioTestBase {
     }
 
     @Test
+    void takeoverAfterSlowWritesDoesNotWaitLongForDeadCandidate() {
+        SimulatedProcess leader = findLeader();
+        SimulatedProcess candidate = findStandby();
+        Cancellable fault = storeFaults.addRule(
+                FaultKind.HANG,
+                () -> Duration.ofSeconds(4),
+                request -> request.isWriteOf(KeyClass.NODES)
+                        && request.sender() != leader
+                        && request.sender() != candidate);
+        runSeconds(60);
+        fault.cancel();
+        runSeconds(15);
+        storeFaults.addTrigger(
+                request -> request.sender() == candidate && request.isWriteOf(KeyClass.LOG),
+                request -> candidate.kill());
+
+        leader.kill();
+        CompletableFuture<CommitResult> commit = newCommit(database, "a").commitAsync();
+        runSeconds(5);
+
+        assertThat(commit).isCompleted();
+    }
+
+    @Test
     void callThatSharesDiscoveryKeepsItsOwnTimeout() {
         Database target =
                 newClient("writer").timeout(Duration.ofSeconds(5)).build().getDatabase(DATABASE);

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Shows that the checks can fail: it breaks each rule in turn, and prints which checks notice. It takes minutes, so its
- * name keeps it out of the default test run.
+ * Shows that the checks can fail: it breaks each rule in turn, and prints which checks notice. Its name keeps it
+ * out of the default test run. docs/simulation.md describes its properties.
  */
 final class RuleMutations {
 

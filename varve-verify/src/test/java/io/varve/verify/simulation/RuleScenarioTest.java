@@ -8,6 +8,7 @@ import io.varve.client.Snapshot;
 import io.varve.client.Transaction;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
 import io.varve.simulator.FaultKind;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** The interleavings that particular rules exist for, where {@link PublicFailureTest} has none. */
@@ -39,12 +41,8 @@ final class RuleScenarioTest extends ScenarioTestBase {
         SimulatedProcess leader = findLeader();
         List<String> keys = new ArrayList<>();
         storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.LOG), request -> keys.add(request.key()));
-        storeFaults.addRule(
-                FaultKind.REQUEST_LOST,
-                () -> Duration.ZERO,
-                request -> request.sender() == leader
-                        && request.operation() == Operation.PUT
-                        && keys.contains(request.key()));
+        failStoreRequests(request ->
+                request.sender() == leader && request.operation() == Operation.PUT && keys.contains(request.key()));
         CompletableFuture<CommitResult> first = newCommit(database, "a").commitAsync();
         waitUntil(() -> !keys.isEmpty());
         CompletableFuture<CommitResult> second = newCommit(database, "b").commitAsync();
@@ -77,13 +75,28 @@ final class RuleScenarioTest extends ScenarioTestBase {
         assertThat(readTable()).containsExactly("a");
     }
 
+    /** R6. */
+    @Test
+    void storeReaderThatTrimmingOvertookSeesLatestVersion() {
+        SimulatedProcess leader = findLeader();
+        // Reads must go to the store, through nodes that receive no updates.
+        dropMessages(message -> message.request().getPeer().hasStandbyUpdate()
+                || (message.involves(leader.getAddress()) && message.request().hasGetSnapshot()));
+        advanceAndTrimLog(database);
+        failStoreRequests(request -> request.isWriteOf(KeyClass.ROOT));
+
+        long version = await(newCommit(database, "a").commitAsync()).version();
+
+        assertThat(await(database.getSnapshotAsync()).getVersion()).isEqualTo(version);
+    }
+
     /** R7. */
     @Test
     void candidateThatResumesBeforeItsRootSwapLeavesLaterEpochInPlace() {
         SimulatedProcess candidate = findStandby();
         delayWriteAndPause(candidate, KeyClass.ROOT);
         // Without a later checkpoint, the candidate's walk stays valid.
-        storeFaults.addRule(FaultKind.REQUEST_LOST, () -> Duration.ZERO, request -> request.isWriteOf(KeyClass.INDEX));
+        failStoreRequests(request -> request.isWriteOf(KeyClass.INDEX));
         findLeader().kill();
         waitUntil(() -> getCount("store_fault.hang") > 0);
         await(newCommit(database, "a").commitAsync());
@@ -144,16 +157,16 @@ final class RuleScenarioTest extends ScenarioTestBase {
     void uploadThatWasSweptIsNeverRegistered() {
         SimulatedProcess leader = findLeader();
         dropMessages(message -> message.involves(leader.getAddress()) && message.involves(worker.getAddress()));
-        storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.DATA), request -> {
-            request.sender().getEnvironment().pause();
-            worker.getEnvironment().pause();
-        });
+        Predicate<Message> isRegistration =
+                message -> message.request().getInternal().getUploadsCount() > 0;
+        messageFaults.addTrigger(
+                isRegistration, message -> worker.getEnvironment().pause());
+        messageFaults.injectOnce(MessageFault.DELAY, WRITE_DELAY, isRegistration);
         String content = generateLargeContent();
         CompletableFuture<CommitResult> commit = newCommit(database, content).commitAsync();
-        waitUntil(() -> getCount("deleted.data") > 0);
 
-        cluster.getNodes().forEach(node -> node.getEnvironment().resume());
-        runSeconds(2);
+        waitUntil(() -> getCount("deleted.data") > 0);
+        environment.runFor(WRITE_DELAY);
         worker.getEnvironment().resume();
 
         await(commit);
@@ -164,15 +177,19 @@ final class RuleScenarioTest extends ScenarioTestBase {
     @Test
     void deposedLeaderDeletesNothingOfItsSuccessor() {
         SimulatedProcess leader = findLeader();
+        Predicate<StoreRequest> isListing =
+                request -> request.sender() == leader && request.operation() == Operation.LIST;
+        // With its sweeps failing, the leader stops writing, so it will not meet its successor's seal.
+        Cancellable indexFault = failStoreRequests(isListing);
+        failStoreRequests(isListing.and(request -> request.keyClass() != KeyClass.INDEX));
+        runSeconds(35);
+        failStoreRequests(request -> request.sender() == leader && request.keyClass() == KeyClass.ROOT);
         isolateProcess(leader);
-        storeFaults.addRule(
-                FaultKind.HANG,
-                () -> WRITE_DELAY,
-                request -> request.sender() == leader
-                        && (request.keyClass() == KeyClass.LOG || request.keyClass() == KeyClass.ROOT));
-
         await(newCommit(database, "a").commitAsync());
-        environment.runFor(WRITE_DELAY);
+        runSeconds(2);
+
+        indexFault.cancel();
+        runSeconds(2);
 
         restartCluster();
         assertThat(readTable()).containsExactly("a");
@@ -182,7 +199,7 @@ final class RuleScenarioTest extends ScenarioTestBase {
     @Test
     void readsContinueWhileNoNodeCanTakeOver() {
         await(newCommit(database, "a").commitAsync());
-        storeFaults.addRule(FaultKind.OUTAGE, () -> Duration.ZERO, request -> request.operation() == Operation.PUT);
+        failStoreRequests(request -> request.operation() == Operation.PUT);
 
         findLeader().kill();
 

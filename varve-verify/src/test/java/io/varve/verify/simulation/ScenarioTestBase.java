@@ -180,6 +180,10 @@ abstract class ScenarioTestBase {
         return messageFaults.addRule(MessageFault.DROP, () -> Duration.ZERO, filter);
     }
 
+    Cancellable failStoreRequests(Predicate<StoreRequest> filter) {
+        return storeFaults.addRule(FaultKind.REQUEST_LOST, () -> Duration.ZERO, filter);
+    }
+
     Cancellable isolateProcess(SimulatedProcess process) {
         return dropMessages(message -> message.involves(process.getAddress()));
     }
