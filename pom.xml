@@ -27,6 +27,7 @@
     <module>varve-bench</module>
     <module>varve-verify</module>
     <module>varve-cli</module>
+    <module>examples/java</module>
   </modules>
 
   <properties>

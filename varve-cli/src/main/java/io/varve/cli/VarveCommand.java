@@ -69,6 +69,7 @@ import picocli.CommandLine.Model.OptionSpec;
             RecordHistoryCommand.class,
             CheckHistoryCommand.class,
             SimulateCommand.class,
+            CompletionCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class VarveCommand {

@@ -32,6 +32,7 @@ class HttpExamplesTest {
     static void startCluster() {
         cluster = new SecuredCluster(directory);
         url = "https://" + cluster.nodes.get(0).getHttpAddress();
+        ExternalPrograms.requirePrograms("curl", "jq", "python3");
     }
 
     @AfterAll

@@ -31,7 +31,7 @@ class ModuleDependencyTest {
 
     @Test
     void everyModuleUsesOnlyItsAllowedModules() throws XPathExpressionException {
-        List<String> modules = readModuleNames(Path.of(".."), "/project/modules/module");
+        List<String> modules = readModuleNames(Path.of(".."), "/project/modules/module[starts-with(., 'varve-')]");
         assertThat(modules).contains("engine").isSubsetOf(ALLOWED_DEPENDENCIES.keySet());
         assertThat(readDependencies("engine")).contains("storage");
         for (String module : modules) {

@@ -7,6 +7,7 @@ import io.varve.server.security.SecurityOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -24,13 +25,22 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "node",
         description = "Run one node. On SIGTERM it hands over its shards and exits.",
-        sortOptions = false)
+        sortOptions = false,
+        preprocessor = NodeConfiguration.class)
 public final class NodeCommand implements Callable<Integer> {
     /** Starts the only line on standard output. The advertised address follows. */
     public static final String READY_PREFIX = "Node listening on ";
 
     @Spec
     private @Nullable CommandSpec spec;
+
+    @Option(
+            names = NodeConfiguration.FILE_OPTION,
+            paramLabel = "FILE",
+            description =
+                    "A properties file with values for the options below. Variables such as VARVE_NODE_STORE override it.")
+    @Nullable
+    Path configurationFile;
 
     @Option(
             names = "--store",

@@ -55,6 +55,7 @@ class FuzzTest {
                         "--target_class=" + target.getName(),
                         "--instrumentation_includes=io.varve.**",
                         "-seed=1",
+                        "-reload=0",
                         "-timeout=120",
                         "-runs=" + RUN_COUNT,
                         corpus.toString())

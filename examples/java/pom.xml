@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.varve</groupId>
+    <artifactId>varve-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../..</relativePath>
+  </parent>
+  <artifactId>varve-examples</artifactId>
+  <description>Tested example programs</description>
+
+  <dependencies>
+    <!-- A worker needs only this. -->
+    <dependency>
+      <groupId>io.varve</groupId>
+      <artifactId>varve-client</artifactId>
+    </dependency>
+    <!-- For embedded mode. -->
+    <dependency>
+      <groupId>io.varve</groupId>
+      <artifactId>varve-server</artifactId>
+    </dependency>
+  </dependencies>
+</project>
