@@ -50,3 +50,5 @@ thread time, kernel included. The client column includes the sender's pacing. Ra
   systems, so both ends use NIO.
 - Not tried: polling sockets at a fixed interval, to share wake-ups between quiet connections. It would add that
   interval to every commit.
+
+A later change spaces the writes of busy streams: see [threading.md](threading.md).
