@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
@@ -79,6 +81,26 @@ public final class Listing<T> implements Iterable<T> {
     /** Reads all entries into memory. */
     public List<T> toList() {
         return stream().toList();
+    }
+
+    /** Like {@link #toList} for each of {@code listings}, with a page of each in flight. It needs no callback thread. */
+    static <T> List<List<T>> readConcurrently(List<Listing<T>> listings) {
+        record Traversal<T>(Listing<T> listing, List<T> entries, Call<Page<T>> call) {}
+        List<Traversal<T>> started = listings.stream()
+                .map(listing -> new Traversal<T>(listing, new ArrayList<>(), listing.fetchPage(listing.firstSource, listing.maxEntryCount)))
+                .toList();
+        Queue<Traversal<T>> pending = new ArrayDeque<>(started);
+        while (!pending.isEmpty()) {
+            Traversal<T> traversal = pending.remove();
+            Listing<T> listing = traversal.listing();
+            Page<T> page = traversal.call().awaitResult();
+            traversal.entries().addAll(page.entries());
+            long remainingCount = listing.maxEntryCount - traversal.entries().size();
+            if (page.next() != null && remainingCount > 0) {
+                pending.add(new Traversal<>(listing, traversal.entries(), listing.fetchPage(page.next(), remainingCount)));
+            }
+        }
+        return started.stream().map(Traversal::entries).toList();
     }
 
     public CompletableFuture<List<T>> toListAsync() {

@@ -121,8 +121,7 @@ public final class VarveClient implements AutoCloseable {
 
     /** Returns all databases in name order. The result is not an atomic snapshot. */
     public List<DatabaseInfo> listDatabases() {
-        List<Listing<DatabaseInfo>> listings = startShardListings(getClusterStatus());
-        return mergeByName(listings.stream().map(Listing::toList).toList());
+        return mergeByName(Listing.readConcurrently(startShardListings(getClusterStatus())));
     }
 
     public CompletableFuture<List<DatabaseInfo>> listDatabasesAsync() {

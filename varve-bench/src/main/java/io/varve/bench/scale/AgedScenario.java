@@ -55,6 +55,11 @@ public final class AgedScenario implements Scenario {
     }
 
     @Override
+    public int getMaxReferenceRate() {
+        return 200;
+    }
+
+    @Override
     public void prepareRun(Deployment deployment, Path directory) {
         KeyedDatabase aged = addSubject(deployment, "aged");
         addSubject(deployment, "fresh");
@@ -104,6 +109,7 @@ public final class AgedScenario implements Scenario {
                     .put(subject.label() + "_takeover_max_ms", Collections.max(subject.takeoverMillis()));
         }
         putRatio("aged_to_fresh_takeover_ratio", "takeover_p50_ms");
+        progress.println(report.toJson());
         Takeovers.restartNodes(cluster);
         report.put(
                 "operations", new OperationSuite(deployment, subjects.get(0).database(), progress).measureOperations());
