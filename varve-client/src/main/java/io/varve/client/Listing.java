@@ -1,16 +1,16 @@
 package io.varve.client;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.Futures;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +87,8 @@ public final class Listing<T> implements Iterable<T> {
     static <T> List<List<T>> readConcurrently(List<Listing<T>> listings) {
         record Traversal<T>(Listing<T> listing, List<T> entries, Call<Page<T>> call) {}
         List<Traversal<T>> started = listings.stream()
-                .map(listing -> new Traversal<T>(listing, new ArrayList<>(), listing.fetchPage(listing.firstSource, listing.maxEntryCount)))
+                .map(listing -> new Traversal<T>(
+                        listing, new ArrayList<>(), listing.fetchPage(listing.firstSource, listing.maxEntryCount)))
                 .toList();
         Queue<Traversal<T>> pending = new ArrayDeque<>(started);
         while (!pending.isEmpty()) {
@@ -97,7 +98,8 @@ public final class Listing<T> implements Iterable<T> {
             traversal.entries().addAll(page.entries());
             long remainingCount = listing.maxEntryCount - traversal.entries().size();
             if (page.next() != null && remainingCount > 0) {
-                pending.add(new Traversal<>(listing, traversal.entries(), listing.fetchPage(page.next(), remainingCount)));
+                pending.add(
+                        new Traversal<>(listing, traversal.entries(), listing.fetchPage(page.next(), remainingCount)));
             }
         }
         return started.stream().map(Traversal::entries).toList();

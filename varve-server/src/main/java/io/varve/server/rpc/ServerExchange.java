@@ -44,6 +44,7 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
 
     private final Consumer<ServerExchange> closeListener;
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final ScheduledExecutorService eventLoop;
     private final FlushScheduler flushScheduler;
     private volatile boolean isDraining;
 
@@ -63,6 +64,7 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
             Consumer<ServerExchange> closeListener) {
         this.call = call;
         this.handler = handler;
+        this.eventLoop = eventLoop;
         this.flushScheduler = new FlushScheduler(
                 eventLoop, this::flushReplies, () -> FlushScheduler.computeIntervalMillis(pendingCallCount));
         this.closeListener = closeListener;
@@ -93,7 +95,8 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
 
     @Override
     public void onReady() {
-        scheduleFlush();
+        // Waiting for the flush interval would limit a backlog of blocks to one batch for each interval.
+        eventLoop.execute(this::flushReplies);
     }
 
     @Override
