@@ -105,7 +105,8 @@ final class ImportCommand extends TableMutationCommand {
                         .collect(Collectors.joining(", "));
                 CommitResult commit =
                         appender.commit(createWriteOptions(target.database, idempotencyKey, "Import " + names));
-                return MutationCommand.describeCommit(commit).add("row_count", appender.getRowCount());
+                Fields result = MutationCommand.describeCommit(commit).add("row_count", appender.getRowCount());
+                return schema.isEmpty() ? TableDescribeCommand.addColumns(result, appender.getSchema()) : result;
             }
         }
     }

@@ -2,6 +2,7 @@ package io.varve.cli;
 
 import io.varve.cli.output.Fields;
 import io.varve.client.VarveClient;
+import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -20,15 +21,20 @@ final class TableDescribeCommand extends ReadCommand {
         TableSnapshot table =
                 TableSnapshot.open(snapshotOptions.getSnapshot(client.getDatabase(source.database)), source.table);
         TableSnapshot.Size size = table.computeSize();
-        printResult(new Fields()
-                .add("name", table.getName())
-                .add("version", table.getVersion())
-                .add("row_count", size.rowCount())
-                .add("block_count", size.blockCount())
-                .add("stored_bytes", size.storedBytes())
-                .addRows(
-                        "columns",
-                        table.getSchema().columns(),
-                        column -> new Fields().add("name", column.name()).add("type", column.type())));
+        printResult(addColumns(
+                new Fields()
+                        .add("name", table.getName())
+                        .add("version", table.getVersion())
+                        .add("row_count", size.rowCount())
+                        .add("block_count", size.blockCount())
+                        .add("stored_bytes", size.storedBytes()),
+                table.getSchema()));
+    }
+
+    static Fields addColumns(Fields result, TableSchema schema) {
+        return result.addRows(
+                "columns",
+                schema.columns(),
+                column -> new Fields().add("name", column.name()).add("type", column.type()));
     }
 }

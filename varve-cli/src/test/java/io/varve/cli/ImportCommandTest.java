@@ -53,6 +53,7 @@ class ImportCommandTest extends TableCommandTestBase {
                 "id,name,price\n2,\"\",3.5\n3,,4\n",
                 "\ufeffPRICE;Name;id\r\n3,50;\"\";2\r\n\r\n;;\r\n4,00;;3\r\n",
                 "\nid\tname\tprice\n2\t\"\"\t3.50\n3.0\t\t4",
+                "id,name,price,\n2,\"\",3.5,\n3,,4,\n",
                 "sep=;\nid;name;price\n\"2\";\"\";3.5\n3;; 4\n"
             })
     void appendsCsvDialectsByColumnName(String content) throws IOException {
@@ -96,6 +97,14 @@ class ImportCommandTest extends TableCommandTestBase {
                         .assertExitCode(1)
                         .stderr())
                 .contains("--skip-lines");
+        assertThat(importText("t", "t.csv", "a,b,\n" + "1,2,\n".repeat(5000) + "1,2,3\n")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("no name");
+        assertThat(importText("t", "t.csv", "a,b\n1,2\r\n3,4\n")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("line endings");
         assertThat(importText("t", "t.csv", "a,A\n1,2\n").assertExitCode(1).stderr())
                 .contains("occurs twice");
         assertThat(importText("t", "t.jsonl", "{\"a\":1}\n{\"a\":}\n")
@@ -107,6 +116,17 @@ class ImportCommandTest extends TableCommandTestBase {
                         .get("version")
                         .intValue())
                 .isZero();
+    }
+
+    @Test
+    void keepsRowOrderAcrossRangesAndBlocks() throws IOException {
+        String content = IntStream.range(0, 900_000)
+                .mapToObj(row -> -row + "," + "x".repeat(row % 15) + "\n")
+                .collect(Collectors.joining("", "rowid,c0\n", ""));
+        importText("t", "t.csv", content).assertExitCode(0);
+
+        assertThat(runJson("export", database, "t").stdout().toStringUtf8().equals(content))
+                .isTrue();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BaseFixedWidthVector;
@@ -45,6 +47,12 @@ final class BlockBuilder {
             }
         }
         dataBits += countBits(source, start, count);
+        for (FieldVector vector : rows.getFieldVectors()) {
+            if (vector instanceof BaseVariableWidthVector strings) {
+                // copyValues writes every offset, so Arrow need not.
+                strings.setLastSet(offset + count - 1);
+            }
+        }
         rows.setRowCount(offset + count);
         for (int column = 0; column < rows.getFieldVectors().size(); column++) {
             copyValues(source.getVector(column), start, rows.getVector(column), offset, count);
@@ -93,12 +101,12 @@ final class BlockBuilder {
                 strings.reallocDataBuffer(2 * (targetOffset + length));
             }
             target.getDataBuffer().setBytes(targetOffset, source.getDataBuffer(), sourceOffset, length);
-            ArrowBuf sourceOffsets = source.getOffsetBuffer();
-            ArrowBuf targetOffsets = target.getOffsetBuffer();
-            for (long index = 1; index <= count; index++) {
-                targetOffsets.setInt(
-                        4 * (offset + index), sourceOffsets.getInt(4 * (start + index)) - sourceOffset + targetOffset);
+            int[] offsets = new int[count];
+            viewOffsets(source, start + 1, count).get(offsets);
+            for (int index = 0; index < count; index++) {
+                offsets[index] += targetOffset - sourceOffset;
             }
+            viewOffsets(target, offset + 1, count).put(offsets);
         } else if (target instanceof BitVector) {
             for (int index = 0; index < count; index++) {
                 target.copyFrom(start + index, offset + index, source);
@@ -120,6 +128,13 @@ final class BlockBuilder {
                 BitVectorHelper.setBit(bitmap, index++);
             }
         }
+    }
+
+    static IntBuffer viewOffsets(FieldVector vector, int start, int count) {
+        return vector.getOffsetBuffer()
+                .nioBuffer(4L * start, 4 * count)
+                .order(ByteOrder.nativeOrder())
+                .asIntBuffer();
     }
 
     private static int getOffset(FieldVector vector, int row) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
-import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -115,11 +114,7 @@ final class SortKeys {
     private static List<byte[]> computeStringBounds(VarCharVector vector) {
         int rowCount = vector.getValueCount();
         int[] offsets = new int[rowCount + 1];
-        vector.getOffsetBuffer()
-                .nioBuffer(0, 4 * offsets.length)
-                .order(ByteOrder.nativeOrder())
-                .asIntBuffer()
-                .get(offsets);
+        BlockBuilder.viewOffsets(vector, 0, offsets.length).get(offsets);
         byte[] data = new byte[offsets[rowCount]];
         vector.getDataBuffer().getBytes(0, data);
         byte[] minimum = {(byte) 0xff};

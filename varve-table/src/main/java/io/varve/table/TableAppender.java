@@ -52,6 +52,10 @@ public final class TableAppender implements AutoCloseable {
         isWritable = true;
     }
 
+    public TableSchema getSchema() {
+        return schema;
+    }
+
     public long getRowCount() {
         return rowCount;
     }

@@ -45,6 +45,10 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
                         exceedsDouble));
         BiConsumer<ColumnType, Object> addCase = (type, result) ->
                 kind.append(" WHEN %s IS NOT NULL THEN %s".formatted(parser.formatConversion(type), result));
+        // As in DuckDB, only an ISO 8601 date starts an inferred timestamp.
+        if (dateFormat == null) {
+            kind.append(" WHEN %s LIKE '%%/%%:%%' THEN %s".formatted(column.formatText(), ValueKind.TEXT));
+        }
         addCase.accept(
                 ColumnType.DATE,
                 "if(contains(%s, ':'), %s, %s)".formatted(column.formatText(), ValueKind.TIMESTAMP, ValueKind.DATE));

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A CSV file with a header. DuckDB reads it with detection off, because its detection skips lines that do not fit. */
@@ -31,6 +32,7 @@ final class CsvFile implements SourceFile {
     private final ImportOptions options;
     private final char delimiter;
     private final long headerLine;
+    private final int fieldCount;
     private final List<SourceColumn> columns = new ArrayList<>();
 
     CsvFile(Path path, ImportOptions options) throws IOException {
@@ -44,11 +46,13 @@ final class CsvFile implements SourceFile {
         }
         CsvRecord header = sample.get(0);
         headerLine = header.getStartingLineNumber();
-        checkHeader(header.getFields());
+        fieldCount = header.getFieldCount();
+        List<String> names = header.getFields().subList(0, countColumns(sample));
+        checkHeader(names);
         boolean hasDecimalComma = options.decimalSeparator == null
-                ? delimiter != ',' && hasField(sample, DECIMAL_COMMA) && !hasField(sample, DECIMAL_POINT)
+                ? delimiter == ';' && hasField(sample, DECIMAL_COMMA) && !hasField(sample, DECIMAL_POINT)
                 : options.decimalSeparator == ',';
-        for (String name : header.getFields()) {
+        for (String name : names) {
             String value = "c" + columns.size();
             columns.add(new SourceColumn(
                     name.isBlank() ? "column" + columns.size() : name.strip(),
@@ -78,9 +82,17 @@ final class CsvFile implements SourceFile {
                                 Stream.concat(Stream.of(""), options.nullValues.stream())
                                         .map(SqlText::quoteString)
                                         .toList(),
-                                columns.stream()
-                                        .map(column -> column.value() + ": 'VARCHAR'")
+                                IntStream.range(0, fieldCount)
+                                        .mapToObj(index -> "c" + index + ": 'VARCHAR'")
                                         .collect(Collectors.joining(", ")));
+        if (fieldCount > columns.size()) {
+            String unnamed = IntStream.range(columns.size(), fieldCount)
+                    .mapToObj(index -> "c" + index)
+                    .collect(Collectors.joining(", ", "concat(", ")"));
+            relation =
+                    "(FROM %1$s WHERE if(trim(%2$s) = '', true, error('The header has no name for the column of the value ' || %2$s)))"
+                            .formatted(relation, unnamed);
+        }
         // Spreadsheets save a blank row as delimiters. With one column, an empty line is the only way to write null.
         return columns.size() == 1
                 ? relation
@@ -136,11 +148,27 @@ final class CsvFile implements SourceFile {
             throw new TableException(
                     "line " + headerLine + " is not UTF-8 text; pass --encoding, such as windows-1252 or UTF-16");
         }
-        if (names.size() > 1 && names.stream().skip(1).allMatch(String::isBlank)) {
-            throw new TableException(
-                    "line %s names only one of %s columns; pass --skip-lines to skip a title above the header"
-                            .formatted(headerLine, names.size()));
+        // Data frame libraries leave the first column, their index, unnamed.
+        for (int index = 1; index < names.size(); index++) {
+            if (names.get(index).isBlank()) {
+                throw new TableException(
+                        "line %s has no name for column %s; name it, or pass --skip-lines to skip lines above the header"
+                                .formatted(headerLine, index + 1));
+            }
         }
+    }
+
+    /** Omits the empty fields that trailing delimiters make. */
+    private int countColumns(List<CsvRecord> sample) {
+        int count = 1;
+        for (CsvRecord record : sample) {
+            for (int index = count; index < Math.min(fieldCount, record.getFieldCount()); index++) {
+                if (!record.getField(index).isBlank()) {
+                    count = index + 1;
+                }
+            }
+        }
+        return count;
     }
 
     private static boolean hasField(List<CsvRecord> records, Pattern pattern) {

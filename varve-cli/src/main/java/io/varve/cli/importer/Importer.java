@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import io.varve.cli.sql.MaterializedResult;
 import io.varve.cli.sql.SqlSession;
-import io.varve.cli.sql.SqlText;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.TableAppender;
@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 
 /** Converts files to a table's types, exactly or not at all, and appends their rows. */
 public final class Importer {
+    private static final int MAX_THREAD_COUNT = 16;
+    private static final String MEMORY_LIMIT = "2GiB";
     private static final Pattern INEXACT_VALUE = Pattern.compile("varve_inexact_value:(\\d+):(\\p{XDigit}*)");
 
     private final SqlSession session;
@@ -51,9 +53,9 @@ public final class Importer {
                 options.decimalSeparator == null || ".,".indexOf(options.decimalSeparator) >= 0,
                 "--decimal-separator is '%s'; expected '.' or ','",
                 options.decimalSeparator);
-        // With the default buffer, DuckDB's threads wait for the one whose rows are next in order.
-        session.execute(
-                "SET streaming_buffer_size = '256MB'; SET enable_progress_bar = true; SET enable_progress_bar_print = false");
+        int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        session.execute("SET threads = " + threadCount + "; SET memory_limit = '" + MEMORY_LIMIT
+                + "'; SET enable_external_file_cache = false");
         for (String name : fileNames) {
             files.add(InputFile.open(session, name, options));
         }
@@ -134,17 +136,15 @@ public final class Importer {
     private void appendFile(InputFile file, TableSchema schema, TableAppender appender, DoubleConsumer progress)
             throws IOException {
         String selectList = IntStream.range(0, schema.columns().size())
-                .mapToObj(index -> formatValue(file, schema.columns().get(index), index) + " AS "
-                        + SqlText.quoteName(schema.columns().get(index).name()))
+                .mapToObj(index -> formatValue(file, schema.columns().get(index), index))
                 .collect(Collectors.joining(", "));
         try {
-            session.queryBatches(
-                    () -> "SELECT " + selectList + " FROM " + file.source().openRelation(), (batches, fraction) -> {
-                        while (batches.loadNextBatch()) {
-                            appender.appendRows(batches.getVectorSchemaRoot());
-                            progress.accept(fraction.getAsDouble());
-                        }
-                    });
+            new MaterializedResult(
+                            session,
+                            "SELECT " + selectList + " FROM " + file.source().openRelation(),
+                            schema,
+                            fraction -> progress.accept(fraction / 2))
+                    .readBatches(appender::appendRows, fraction -> progress.accept((1 + fraction) / 2));
         } catch (TableException e) {
             Matcher inexact = INEXACT_VALUE.matcher(String.valueOf(e.getMessage()));
             if (!inexact.find()) {

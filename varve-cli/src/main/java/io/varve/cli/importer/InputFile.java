@@ -59,6 +59,8 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
                 .replaceFirst("(?s)\\s*(Possible (fixes|[sS]olution)|\\n\\s*file = |\\nLINE \\d).*", "");
         if (cause instanceof CharacterCodingException) {
             message = "the text is not valid in the encoding that --encoding names";
+        } else if (message.contains("not RFC 4180")) {
+            message = "the file mixes LF and CRLF line endings, or has a quote that RFC 4180 does not allow";
         } else if (message.contains("Invalid unicode")) {
             message += "\nPass --encoding, such as --encoding windows-1252";
         }

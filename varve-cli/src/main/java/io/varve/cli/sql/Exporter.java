@@ -45,7 +45,10 @@ public final class Exporter {
             case JSONL -> copyRows(session, formatJsonObject(table.getSchema()), file, RAW_LINES);
             case PARQUET -> copyRows(session, "*", file, "FORMAT parquet");
             case ARROW ->
-                session.queryBatches(() -> "FROM source", (batches, progress) -> writeArrowFile(batches, file));
+                session.queryBatches("FROM source", batches -> {
+                    writeArrowFile(batches, file);
+                    return true;
+                });
         }
     }
 

@@ -41,8 +41,8 @@ public final class RowPredicate {
     /** Returns the indexes of the rows for which the predicate is true. */
     public BitSet matchRows(RowBlock block) {
         currentBlocks = List.of(block);
-        BitSet matches = new BitSet();
-        session.queryBatches(() -> matchQuery, (batches, progress) -> {
+        return session.queryBatches(matchQuery, batches -> {
+            BitSet matches = new BitSet();
             int rowCount = 0;
             while (batches.loadNextBatch()) {
                 BitVector values = (BitVector) batches.getVectorSchemaRoot().getVector(0);
@@ -55,7 +55,7 @@ public final class RowPredicate {
                     "The predicate gave %s values; expected %s",
                     rowCount,
                     block.getRowCount());
+            return matches;
         });
-        return matches;
     }
 }

@@ -1,5 +1,8 @@
 package io.varve.cli.sql;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.varve.table.Column;
@@ -21,12 +24,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.DoubleSupplier;
-import java.util.function.Supplier;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.DoubleConsumer;
 import org.apache.arrow.c.ArrowArrayStream;
 import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
@@ -47,11 +54,6 @@ public final class SqlSession implements AutoCloseable {
     /** Reads a query's result. */
     public interface ResultReader<R, T> {
         T readResult(R result) throws SQLException, IOException;
-    }
-
-    /** Reads a query's result as Arrow batches. {@code progress} returns the completed fraction of the query. */
-    public interface BatchReader {
-        void readBatches(ArrowReader batches, DoubleSupplier progress) throws IOException;
     }
 
     /** Carries a failure to fetch a row through an iterator. */
@@ -142,39 +144,72 @@ public final class SqlSession implements AutoCloseable {
     }
 
     public <T> T query(String sql, ResultReader<ResultSet, T> reader) {
-        return query(() -> sql, reader);
-    }
 
-    private <T> T query(Supplier<String> sql, ResultReader<ResultSet, T> reader) {
-        try (PreparedStatement statement = connection.prepareStatement(sql.get());
+        try (PreparedStatement statement = connection.prepareStatement(sql);
                 ResultSet result = statement.executeQuery()) {
             return reader.readResult(result);
         } catch (SQLException | IOException | FetchException e) {
             if (scanFunction.getFailure().isEmpty()
                     && String.valueOf(e.getMessage()).contains("Invalid result set")) {
                 // The driver discards the cause when a streaming result fails. A run without a result reports it.
-                execute("EXPLAIN ANALYZE " + sql.get());
+                execute("EXPLAIN ANALYZE " + sql);
             }
             throw translateError(e);
         }
     }
 
-    /** {@code sql} is called again if the query fails. */
-    public void queryBatches(Supplier<String> sql, BatchReader reader) {
-        query(sql, result -> {
-            DuckDBPreparedStatement statement = (DuckDBPreparedStatement) result.getStatement();
-            try (ArrowReader batches =
-                    (ArrowReader) ((DuckDBResultSet) result).arrowExportStream(allocator, BATCH_ROW_COUNT)) {
-                reader.readBatches(batches, () -> {
-                    try {
-                        return Math.max(0, statement.getQueryProgress().getPercentage() / 100);
-                    } catch (SQLException e) {
-                        throw translateError(e);
-                    }
-                });
+    /** Executes {@code sql}, and meanwhile passes its completed fraction to {@code progress}. An interrupt cancels it. */
+    void executeWithProgress(String sql, DoubleConsumer progress) {
+        execute("SET enable_progress_bar = true; SET enable_progress_bar_print = false");
+        try (DuckDBPreparedStatement statement = (DuckDBPreparedStatement) connection.createStatement()) {
+            FutureTask<Boolean> execution = new FutureTask<>(() -> statement.execute(sql));
+            new Thread(execution, "varve-sql").start();
+            while (true) {
+                try {
+                    execution.get(100, TimeUnit.MILLISECONDS);
+                    return;
+                } catch (TimeoutException e) {
+                    progress.accept(Math.max(0, statement.getQueryProgress().getPercentage() / 100));
+                } catch (InterruptedException e) {
+                    statement.cancel();
+                    Thread.currentThread().interrupt();
+                    throw new IllegalStateException("The command was interrupted", e);
+                }
             }
-            return true;
+        } catch (SQLException e) {
+            throw translateError(e);
+        } catch (ExecutionException e) {
+            throw translateError(requireNonNull(e.getCause()));
+        }
+    }
+
+    <T> T queryBatches(String sql, ResultReader<ArrowReader, T> reader) {
+        return query(sql, result -> {
+            try (ArrowReader batches = exportBatches(result, BATCH_ROW_COUNT)) {
+                return reader.readResult(batches);
+            }
         });
+    }
+
+    /** Returns the result, which the caller closes and which must have {@code rowCount} rows. Thread-safe. */
+    VectorSchemaRoot queryBatch(String sql, long rowCount) {
+        try (DuckDBConnection duplicate = connection.duplicate();
+                Statement statement = duplicate.createStatement();
+                ArrowReader batches = exportBatches(statement.executeQuery(sql), rowCount)) {
+            VectorSchemaRoot rows = batches.getVectorSchemaRoot();
+            checkState(
+                    batches.loadNextBatch() && rows.getRowCount() == rowCount,
+                    "The result has %s rows; expected %s",
+                    rows.getRowCount(),
+                    rowCount);
+            return rows.slice(0);
+        } catch (SQLException | IOException e) {
+            throw translateError(e);
+        }
+    }
+
+    private ArrowReader exportBatches(ResultSet result, long batchRowCount) throws SQLException {
+        return (ArrowReader) ((DuckDBResultSet) result).arrowExportStream(allocator, batchRowCount);
     }
 
     /** Returns the columns of the result of {@code sql} without running it. */
@@ -208,7 +243,7 @@ public final class SqlSession implements AutoCloseable {
         }
     }
 
-    private RuntimeException translateError(Exception error) {
+    private RuntimeException translateError(Throwable error) {
         return scanFunction
                 .getFailure()
                 .orElseGet(() ->

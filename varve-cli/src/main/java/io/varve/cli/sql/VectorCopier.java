@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
@@ -61,10 +62,8 @@ final class VectorCopier {
     /** {@code start} must be a multiple of 8. */
     static void copyValues(FieldVector source, int start, int count, DuckDBWritableVector target) {
         ByteBuffer data = ((ByteBuffer) VECTOR_DATA.get(target)).duplicate().order(ByteOrder.nativeOrder());
-        if (source instanceof BaseVariableWidthVector strings) {
-            if (!(source instanceof VarCharVector) || !copyInlineStrings(source, start, count, data)) {
-                copyStrings(strings, start, count, target);
-            }
+        if (source instanceof BaseVariableWidthVector) {
+            copyStrings(source, start, count, target, data);
         } else if (source instanceof BitVector) {
             for (int row = 0; row < count; row++) {
                 data.put(row, (byte) BitVectorHelper.get(source.getDataBuffer(), start + row));
@@ -80,19 +79,32 @@ final class VectorCopier {
                 .put(source.getValidityBuffer().nioBuffer(start / 8, (count + 7) / 8));
     }
 
-    /** Returns false if a string is too long to be stored within the vector. */
-    private static boolean copyInlineStrings(FieldVector source, int start, int count, ByteBuffer target) {
+    private static void copyStrings(
+            FieldVector source, int start, int count, DuckDBWritableVector target, ByteBuffer data) {
         int[] offsets = new int[count + 1];
         source.getOffsetBuffer()
                 .nioBuffer(4L * start, 4 * offsets.length)
                 .order(ByteOrder.nativeOrder())
                 .asIntBuffer()
                 .get(offsets);
-        if (offsets[count] - offsets[0] > count * MAX_INLINE_STRING_BYTES) {
-            return false;
-        }
+
         byte[] text = new byte[offsets[count] - offsets[0]];
         source.getDataBuffer().getBytes(offsets[0], text);
+        boolean isText = source instanceof VarCharVector;
+        if (isText && copyInlineStrings(text, offsets, data)) {
+            return;
+        }
+        byte[][] values = new byte[count][];
+        for (int row = 0; row < count; row++) {
+            byte[] value = Arrays.copyOfRange(text, offsets[row] - offsets[0], offsets[row + 1] - offsets[0]);
+            values[row] = isText ? value : HexFormat.of().formatHex(value).getBytes(UTF_8);
+        }
+        target.setStringUtf8Batch(0, values);
+    }
+
+    /** Returns false if a string is too long to be stored within the vector. */
+    private static boolean copyInlineStrings(byte[] text, int[] offsets, ByteBuffer target) {
+        int count = offsets.length - 1;
         byte[] entries = new byte[count * STRING_BYTES];
         for (int row = 0; row < count; row++) {
             int length = offsets[row + 1] - offsets[row];
@@ -104,19 +116,6 @@ final class VectorCopier {
         }
         target.put(entries);
         return true;
-    }
-
-    private static void copyStrings(BaseVariableWidthVector source, int start, int count, DuckDBWritableVector target) {
-        byte[][] values = new byte[count][];
-        for (int row = 0; row < count; row++) {
-            int offset = source.getOffsetBuffer().getInt(4L * (start + row));
-            byte[] value = new byte[source.getOffsetBuffer().getInt(4L * (start + row + 1)) - offset];
-            source.getDataBuffer().getBytes(offset, value);
-            values[row] = source instanceof VarCharVector
-                    ? value
-                    : HexFormat.of().formatHex(value).getBytes(UTF_8);
-        }
-        target.setStringUtf8Batch(0, values);
     }
 
     private static void copyShortDecimals(DecimalVector source, int start, int count, ByteBuffer target) {
