@@ -1,0 +1,29 @@
+# Typed tables: exact values and repeatable scans
+
+## DuckDB's type detection is not used
+
+DuckDB's casts round, and its JSON reader turned `1.2345678901234567890123` into `1.2345678901234567` even when asked for text. So text
+files are read as text, and every conversion is an expression that is null unless it is exact. Types are guessed from 4,096 rows, and
+the conversion verifies the guess on every row. Only a contradiction costs a full inference pass.
+
+Of the 72 data files in vega-datasets 3.3.1, RESULT
+
+Nested JSON becomes `JSON`, where DuckDB infers structs, because a struct cannot tell an absent key from null. The comparison casts to
+DuckDB's types, and so must a query that computes with a nested value.
+
+Of 70 generated variants of one CSV file, trailing delimiters made an extra column and a two-row header was read as data. The first is
+now accepted and the second refused. Thousands separators and currency signs stay text, and an import prints the types that it
+inferred. Mixed line endings and lines of only spaces are refused with their cause.
+
+## SQL reads through a table function
+
+A registered Arrow stream can be read once and gets no projection, which rules out self-joins. A Java table function has both, but no
+filters and no nested types. So pruning reads the syntax tree, and types without a fixed layout are stored as SQL text. The function
+copies whole buffers through two private fields of the driver, which an upgrade must recheck. A wrong guess: the driver's vectors start
+as all null, not all valid.
+
+## Replays compare blocks
+
+A hash of the files in the commit message would expire with the version, while the key's content digest is kept forever. So equal rows
+must give equal blocks: blocks are cut by row sizes alone, bytes under nulls are never copied, and a block holds only the columns that
+the files have, so that adding a column changes no replay.
