@@ -6,7 +6,9 @@ DuckDB's casts round, and its JSON reader turned `1.2345678901234567890123` into
 files are read as text, and every conversion is an expression that is null unless it is exact. Types are guessed from 4,096 rows, and
 the conversion verifies the guess on every row. Only a contradiction costs a full inference pass.
 
-Of the 72 data files in vega-datasets 3.3.1, RESULT
+Of the 72 data files in vega-datasets 3.3.1, all import. 70 give the same row count and sum of row hashes as DuckDB on the file, at
+the latest and at an earlier version. Two could not be compared: DuckDB needs an extension for the Arrow file, and the comparison's cast
+to a struct fails on `us-10m.json`.
 
 Nested JSON becomes `JSON`, where DuckDB infers structs, because a struct cannot tell an absent key from null. The comparison casts to
 DuckDB's types, and so must a query that computes with a nested value.

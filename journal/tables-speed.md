@@ -20,6 +20,7 @@ have seven columns, and the scan is `SELECT max(hash(COLUMNS(*)))`.
 - The first importer read one ordered result stream. It kept about two cores busy, and neither a 1 GB buffer nor another thread count
   changed that. The driver also replaced any error in a stream with "Invalid result set". Now DuckDB fills a table on up to 16 threads,
   and ranges of row ids convert to Arrow in parallel. The price is temporary disk space for a file that exceeds the memory limit.
+  An import of 40 million rows, about 4.5 GB of values, peaked at 3.7 GiB resident with the default heap.
 - The driver's jar unpacks a 70 MB library at every start. With the library beside the jar, opening a connection fell from 1,032 to
   234 ms (single runs, load average above 40).
 - Transparent huge pages and the parallel collector changed the large scan by less than the variation between runs. The optimizing

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
+import io.varve.client.RejectedException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.table.RewriteResult;
 import io.varve.table.Table;
 import io.varve.table.TableSchema;
@@ -51,6 +53,11 @@ final class CompactCommand extends TableMutationCommand {
             } catch (UnavailableException | UncertainOutcomeException e) {
                 // A compaction changes no row, so the next pass is right whether or not this one committed.
                 getInvocation().printMessage("varve: " + e.getMessage());
+            } catch (RejectedException e) {
+                if (e.getCode() != FailureCode.ABORTED) {
+                    throw e;
+                }
+                break;
             } catch (InterruptedException e) {
                 break;
             }

@@ -45,9 +45,10 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
                         exceedsDouble));
         BiConsumer<ColumnType, Object> addCase = (type, result) ->
                 kind.append(" WHEN %s IS NOT NULL THEN %s".formatted(parser.formatConversion(type), result));
-        // As in DuckDB, only an ISO 8601 date starts an inferred timestamp.
+        // As in DuckDB, a date with slashes starts an inferred timestamp only if the time has seconds.
         if (dateFormat == null) {
-            kind.append(" WHEN %s LIKE '%%/%%:%%' THEN %s".formatted(column.formatText(), ValueKind.TEXT));
+            kind.append(
+                    " WHEN %s SIMILAR TO '[^:]*/[^:]*:[^:]*' THEN %s".formatted(column.formatText(), ValueKind.TEXT));
         }
         addCase.accept(
                 ColumnType.DATE,
