@@ -2,6 +2,7 @@ package io.varve.verify.fault;
 
 import io.varve.client.DatabaseInfo;
 import io.varve.cluster.JavaProcess;
+import io.varve.cluster.Polling;
 import io.varve.cluster.ServerProcess;
 import io.varve.simulator.Fault;
 import io.varve.simulator.FaultKind;
@@ -11,12 +12,13 @@ import io.varve.verify.history.AsyncLoop;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.RecordingReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** Signals to nodes and workers. */
 final class ProcessFaults {
-    private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private ProcessFaults() {}
 
@@ -33,7 +35,7 @@ final class ProcessFaults {
         runner.recordFault("SIGTERM to " + node.getName());
         node.getProcess().checkAlive();
         node.getProcess().terminate();
-        node.getProcess().waitForExit(EXIT_TIMEOUT);
+        node.getProcess().waitForExit(TIMEOUT);
         node.restart();
     }
 
@@ -71,7 +73,7 @@ final class ProcessFaults {
         }
         String database = runner.selectFrom(databases).name();
         int shard = runner.client().getClusterStatus().getShard(database).shard();
-        ServerProcess leader = runner.cluster().findLeader(shard);
+        ServerProcess leader = waitForLeader(runner, database);
         runner.recordFault(
                 "SIGSTOP to %s, with no takeover of shard %d until a read returns".formatted(leader.getName(), shard));
         SimulatorControl control = runner.cluster().getSimulatorControl();
@@ -85,6 +87,19 @@ final class ProcessFaults {
         runner.recorder().recordMarker(Marker.Kind.WRITES_UNBLOCKED, database);
         control.removeFault(faultId);
         leader.getProcess().resume();
+    }
+
+    /** A node that has just started, or is short of CPU time, may report no leader. */
+    private static ServerProcess waitForLeader(FaultRunner runner, String database) {
+        List<ServerProcess> leaders = new ArrayList<>();
+        Polling.waitUntil("a leader of " + database, TIMEOUT, () -> {
+            String address =
+                    runner.client().getClusterStatus().getShard(database).leaderAddress();
+            return leaders.addAll(runner.cluster().getNodes().stream()
+                    .filter(node -> node.getAddress().equals(address))
+                    .toList());
+        });
+        return leaders.get(0);
     }
 
     private static void killNodes(FaultRunner runner, List<ServerProcess> nodes) {
