@@ -40,6 +40,7 @@ public final class LogReplica {
     // Records are applied only on demand, so a standby spends no CPU time on those that a checkpoint covers first.
     private @Nullable Index index;
     private int appliedEntryCount;
+    private int pendingReadCount;
     private OptionalLong lastSegmentNanos = OptionalLong.empty();
 
     public LogReplica(ShardLog log, IndexCache indexCache) {
@@ -98,8 +99,10 @@ public final class LogReplica {
     /** Reads the state at {@link #getEnd}, or a later state if a checkpoint has replaced an index file. */
     public <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
         long revision = getRoot().revision();
-        return getIndex()
-                .read(reader)
+        Index current = getIndex();
+        pendingReadCount++;
+        return current.read(reader)
+                .whenComplete((result, error) -> pendingReadCount--)
                 .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
                         ? catchUp()
                                 .thenCompose(ignored -> getRoot().revision() > revision
@@ -110,6 +113,10 @@ public final class LogReplica {
 
     /** Returns the state at {@link #getEnd} for a leader to modify. */
     public Index takeIndex() {
+        if (pendingReadCount > 0) {
+            // A read that waits for a page would resume on the leader's records before they are durable (R3).
+            index = null;
+        }
         Index taken = getIndex();
         index = null;
         return taken;

@@ -10,15 +10,61 @@ import io.varve.client.Outcome;
 import io.varve.client.Transaction;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
+import io.varve.client.VersionInfo;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
+import io.varve.simulator.Operation;
+import io.varve.storage.ByteRange;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The defects that journal/bugs-found-by-simulation.md describes. */
 final class RegressionTest extends ScenarioTestBase {
+    @Test
+    void storeReadThatOverlapsTakeoverSeesOnlyDurableVersions() {
+        await(newCommit(database, "a").message("first manifest").commitAsync());
+        advanceAndTrimLog(database);
+        long durableVersion = await(database.getSnapshotAsync()).getVersion();
+        SimulatedProcess leader = findLeader();
+        SimulatedProcess standby = findStandby();
+        dropMessages(message -> message.request().hasListHistory()
+                && !(message.involves(standby.getAddress()) && message.involves(worker.getAddress())));
+        // The read waits for the file with the manifest, which a commit does not need.
+        storeFaults.addRule(
+                FaultKind.HANG,
+                () -> Duration.ofSeconds(1),
+                request -> request.sender() == standby
+                        && request.keyClass() == KeyClass.INDEX
+                        && request.operation() == Operation.GET
+                        && containsText(request.key(), "first manifest"));
+        CompletableFuture<List<VersionInfo>> history = database.listHistory().toListAsync();
+        waitUntil(() -> getCount("store_fault.hang") > 0);
+
+        long takeoverCount = getCount("engine.takeovers");
+        leader.kill();
+        waitUntil(() -> getCount("engine.takeovers") > takeoverCount);
+        failStoreRequests(request -> request.isWriteOf(KeyClass.LOG));
+        newCommit(database, "never durable").commitAsync();
+
+        assertThat(await(history).get(0).version()).isEqualTo(durableVersion);
+    }
+
+    private boolean containsText(String key, String text) {
+        return cluster.getStore()
+                .getObjects()
+                .get(key, ByteRange.all())
+                .join()
+                .filter(object -> StandardCharsets.ISO_8859_1
+                        .decode(object.bytes())
+                        .toString()
+                        .contains(text))
+                .isPresent();
+    }
+
     @Test
     void deposedLeaderDoesNotReportReclaimedIndexFileAsCorruption() {
         advanceAndTrimLog(database);
