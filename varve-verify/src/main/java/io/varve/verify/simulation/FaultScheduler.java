@@ -10,6 +10,7 @@ import io.varve.simulator.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -126,8 +127,12 @@ final class FaultScheduler {
 
     private void startStoreFault(FaultKind kind) {
         SimulatedProcess sender = sampler.drawBoolean(0.5) ? sampler.chooseItem(cluster.getNodes()) : null;
-        KeyClass keyClass = kind != FaultKind.OUTAGE && sampler.drawBoolean(0.5) ? chooseKeyClass() : null;
-        double probability = kind == FaultKind.OUTAGE ? 1 : sampler.chooseValue(0.05, 0.3, 0.7, 1.0);
+        // Listings and deletions are rare, so a narrow fault would seldom meet one.
+        boolean isBroad = EnumSet.of(
+                        FaultKind.OUTAGE, FaultKind.PARTIAL_DELETE, FaultKind.SHORT_LIST, FaultKind.SHUFFLED_LIST)
+                .contains(kind);
+        KeyClass keyClass = !isBroad && sampler.drawBoolean(0.5) ? chooseKeyClass() : null;
+        double probability = isBroad ? 1 : sampler.chooseValue(0.05, 0.3, 0.7, 1.0);
         Predicate<StoreRequest> isApplicable = newStoreFilter(kind);
         Supplier<Duration> delay = switch (kind) {
             case HANG -> () -> sampler.drawDuration(maxDelayMillis / 3, maxDelayMillis);

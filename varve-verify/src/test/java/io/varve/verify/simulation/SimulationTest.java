@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
-    private static final int SEED_COUNT = 60;
+    private static final int SEED_COUNT = 100;
     private static final int REPLAYED_SEED_COUNT = 4;
 
     /** Prints the digest for {@link #seedsReplayExactlyInAnotherJvm}. */
