@@ -22,11 +22,13 @@ import org.junit.jupiter.params.provider.MethodSource;
  * out of the default test run. docs/simulation.md describes its properties.
  */
 final class RuleMutations {
+    private static final int SEED_COUNT = Integer.getInteger("varve.seedCount", 0);
 
     /** Otherwise every mutation would seem to be detected. */
     @BeforeAll
     static void checkUnmutatedCode() throws ReflectiveOperationException {
         assertThat(MutationDetector.listFailedScenarios()).isEmpty();
+        assertThat(MutationDetector.findFailedSeed(SEED_COUNT)).isEmpty();
     }
 
     @Test
@@ -45,9 +47,8 @@ final class RuleMutations {
             Class<?> detector = loader.loadClass(MutationDetector.class.getName());
             List<?> scenarios =
                     (List<?>) detector.getMethod("listFailedScenarios").invoke(null);
-            int seedCount = Integer.getInteger("varve.seedCount", 0);
             Optional<?> seed = (Optional<?>)
-                    detector.getMethod("findFailedSeed", int.class).invoke(null, seedCount);
+                    detector.getMethod("findFailedSeed", int.class).invoke(null, SEED_COUNT);
             System.out.printf(
                     "| %s | %s | %s | %s |%n",
                     mutation.rule(),

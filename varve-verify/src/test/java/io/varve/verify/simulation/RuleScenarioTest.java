@@ -75,6 +75,25 @@ final class RuleScenarioTest extends ScenarioTestBase {
         assertThat(readTable()).containsExactly("a");
     }
 
+    /** R5. */
+    @Test
+    void leaderThatMeetsSealAcknowledgesNothing() {
+        SimulatedProcess leader = findLeader();
+        connectOnlyWorker(leader);
+        // Only the seal can tell the leader about its successor.
+        failStoreRequests(request -> request.sender() == leader && request.keyClass() == KeyClass.ROOT);
+        await(newCommit(connectWorker("other"), "early").commitAsync());
+
+        CompletableFuture<CommitResult> commit = newCommit(database, "late").commitAsync();
+        runSeconds(1);
+
+        assertThat(commit).isNotDone();
+        messageFaults.clear();
+        storeFaults.clear();
+        await(commit);
+        assertThat(readTable()).containsExactly("early", "late");
+    }
+
     /** R6. */
     @Test
     void storeReaderThatTrimmingOvertookSeesLatestVersion() {
