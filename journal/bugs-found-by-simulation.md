@@ -1,0 +1,50 @@
+# Bugs found by simulation
+
+## In the product
+
+The tests are in `RegressionTest`.
+
+| Found by | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| 1 of 20,000 seeds | A read returned a version 0.6 s before it was durable, and a later read returned an older one (R3, P2) | A store read waited for an index page while its node took over. The new leader took the same index object, and the read resumed on records that were not durable | With reads pending, the leader builds its own index | `storeReadThatOverlapsTakeoverSeesOnlyDurableVersions` |
+| 11 of the first 1,400 seeds | A commit failed with "Object ... is referenced but does not exist" on an intact store | A deposed leader read index files that its successor had merged and deleted. Clients do not retry `CORRUPT_DATA` | The leader reads the root before it reports a missing file | `deposedLeaderDoesNotReportReclaimedIndexFileAsCorruption` |
+| Reading the client, then a scenario | A transaction had committed, but repeating its uncertain commit threw a plain `UnavailableException` (P3) | The second call had a new request id and no doubtful attempt of its own | Until a refusal fences the earlier commit, a commit that is not admitted throws the earlier uncertain outcome | `repeatedTransactionCommitIsUncertainWhileEarlierOneIs` |
+| 1 of 1,500 seeds | A new client's call gave up before its timeout | It shared the discovery request of an earlier call, and its deadline | The call starts another discovery | `callThatSharesDiscoveryKeepsItsOwnTimeout` |
+| 1 of 100,000 seeds | A shard had no leader for 14 s after all faults had ended | A candidate waits four median write latencies for a competitor to swap the root. The competitor was dead, and a pause had inflated the median | The wait is at most 1 s | `takeoverAfterSlowWritesDoesNotWaitLongForDeadCandidate` |
+| 3 of 100,000 seeds | Abandoned transactions were still open after five minutes, while the leader read 1,000 index ranges a second | A clean-up step loaded the pages of 256 timers but had room for one journal entry, and expiries queued behind it. The simulation's 32-byte steps amplified this | A step selects about twice as many timers as the previous one completed. The smallest step is 256 bytes. The two changes were not measured apart | None |
+| Any seed with failing reads | A stack trace on stderr for each failed block read | Caffeine's `AsyncCache` logs failed loads | A plain cache of futures | None |
+
+No seed lost a commit or applied one twice. Reusing the first request id would also have
+fixed the transaction bug, but a caller who resolves that id and then commits again would have been refused.
+
+One failure is open (1 of 20,000 seeds). A leader reports its log position without a store request (R10), so one that woke
+from a 30 s pause gave a keyed call an old position, and an earlier fence superseded the call. The outcome is safe, but the
+checker rightly calls it unjustified. Reading the root first would add a store read to the latency of every keyed commit.
+
+## In the simulation
+
+The first 100,000 seeds found nothing in the product beyond the bugs of the first few thousand. The second 100,000
+added long runs, and found two more. Both missed the read before durability. It appeared after reads began to go to the store
+during a takeover, which probably widened its window, so a clean batch says little about later code.
+
+Breaking rules on purpose showed more gaps than additional seeds did:
+
+- 100 seeds did not notice a leader that skips the root read (R12). A partition in which the deposed leader's log
+  requests also hang was added for it, but 100 seeds still miss it, and only its scenario test notices.
+- Two scenarios delayed only the first copy of a write. When the leader began to send several copies at once, both
+  failed on correct code, and so appeared to detect every mutation. The mutation run now starts with the unmutated code.
+- No scenario noticed a candidate that accepts an invalid walk (R6), because a later check stops it from leading.
+  The store now verifies that each new epoch in a root lies on the chain.
+- Multi-step commits and listings of several pages were out of reach of tiny workloads. The step size now follows the
+  index options, and the network shortens pages.
+
+The other failures were attributed to the checks or to the settings:
+
+| Report | Why it was wrong |
+|---|---|
+| Garbage remains | It was sampled at doubling ages, in phase with the sweeps that create it. It is now sampled at a fixed interval |
+| "Expired" within the ledger retention | After a backward clock jump, the checker gave a transaction a negative age |
+| The client gave up early | Corruption is not retried, and a staging call reports the timeout of an earlier batch |
+| Nodes disagree on the placement | A terminated node had exited late and was not restarted |
+| Unexpected exception | A heartbeat write is cancelled on purpose, and fsck ran before the store was initialized |
+| A timeout after healing | An 8 KiB request budget or a 16 KiB index cache, with a 2 s timeout or the data of a long run. Judged from the settings and the error, not from a trace. Long runs now have a 30 s timeout and a normal budget |
