@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
 public final class PartitionedObjectStore implements ObjectStore {
     private final List<ObjectStore> partitions;
+    private volatile boolean isLayoutVerified;
 
     /** Takes ownership of {@code partitions}: closing this store closes them. */
     public PartitionedObjectStore(List<? extends ObjectStore> partitions) {
@@ -29,7 +31,30 @@ public final class PartitionedObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        return partitions.get(getPartitionIndex(key)).get(key, range);
+        CompletableFuture<Optional<StoredObject>> result =
+                partitions.get(getPartitionIndex(key)).get(key, range);
+        return isLayoutVerified ? result : verifyLayout().thenCompose(ignored -> result);
+    }
+
+    /** With another number or order of partitions, existing keys would seem absent, and a log would seem to end early. */
+    private CompletableFuture<Void> verifyLayout() {
+        return CompletableFuture.allOf(IntStream.range(0, partitions.size())
+                        .mapToObj(index ->
+                                partitions.get(index).list("", null).thenAccept(page -> checkKeys(index, page)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> isLayoutVerified = true);
+    }
+
+    private void checkKeys(int index, ListPage page) {
+        for (ListPage.Entry entry : page.entries()) {
+            int expectedIndex = getPartitionIndex(entry.key());
+            if (expectedIndex != index) {
+                throw new StorageException(
+                        "Key '%s' is in partition %d of %d; expected partition %d. The number or order of the partitions has changed"
+                                .formatted(entry.key(), index + 1, partitions.size(), expectedIndex + 1),
+                        null);
+            }
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.varve.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.ByteBuffer;
@@ -43,5 +44,26 @@ class PartitionedObjectStoreTest {
         DeleteResult result = store.delete(createObjects(store, 20)).join();
         assertThat(result.failures()).isNotEmpty().containsOnlyKeys(Listings.listKeys(failing));
         assertThat(Listings.listKeys(store)).isEqualTo(Listings.listKeys(failing));
+    }
+
+    @Test
+    void failsReadsAfterPartitionsAreReorderedAddedOrRemoved() {
+        ObjectStore first = new MemoryObjectStore();
+        ObjectStore second = new MemoryObjectStore();
+        ObjectStore third = new MemoryObjectStore();
+        ObjectStore store = new PartitionedObjectStore(List.of(first, second, third));
+        String key = createObjects(store, 30).get(0);
+        assertThat(store.get(key, ByteRange.all()).join()).isPresent();
+
+        for (List<ObjectStore> partitions : List.of(
+                List.of(first, third, second),
+                List.of(first, second),
+                List.of(first, second, third, new MemoryObjectStore()))) {
+            assertThatThrownBy(() -> new PartitionedObjectStore(partitions)
+                            .get(key, ByteRange.all())
+                            .join())
+                    .hasCauseInstanceOf(StorageException.class)
+                    .hasMessageContaining("number or order of the partitions");
+        }
     }
 }
