@@ -9,8 +9,10 @@ import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
+import io.varve.client.VersionConflictException;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestValidator;
+import io.varve.protocol.v1.FailureCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -70,6 +72,29 @@ final class CommitCommand extends MutationCommand {
         if (idempotencyKey != null) {
             RequestValidator.validateName("Idempotency key", idempotencyKey);
         }
+        CommitResult result;
+        try {
+            result = commitFiles(client);
+        } catch (VersionConflictException e) {
+            if (e.getCode() != FailureCode.METADATA_CONFLICT) {
+                throw e;
+            }
+            getInvocation().clearMutation();
+            throw new IllegalStateException(
+                    "Table '" + table
+                            + "' has a schema or other metadata, so it takes no raw files; use 'varve import'",
+                    e);
+        }
+        long firstId = result.firstBlockId();
+        return describeCommit(result)
+                .add(
+                        "block_ids",
+                        LongStream.range(firstId, firstId + result.addedBlockCount())
+                                .boxed()
+                                .toList());
+    }
+
+    private CommitResult commitFiles(VarveClient client) {
         FileBlocks blocks = new FileBlocks(addedFiles);
         List<byte[]> firstBlocks = new ArrayList<>();
         long byteCount = 0;
@@ -78,17 +103,10 @@ final class CommitCommand extends MutationCommand {
             firstBlocks.add(block);
             byteCount += block.length;
         }
-        CommitResult result = blocks.hasNext()
+        return blocks.hasNext()
                 ? commitStaged(
                         client, database, idempotencyKey, transaction -> stageBlocks(transaction, firstBlocks, blocks))
                 : commitDirectly(client, firstBlocks);
-        long firstId = result.firstBlockId();
-        return describeCommit(result)
-                .add(
-                        "block_ids",
-                        LongStream.range(firstId, firstId + result.addedBlockCount())
-                                .boxed()
-                                .toList());
     }
 
     private CommitResult commitDirectly(VarveClient client, List<byte[]> blocks) {
@@ -114,6 +132,10 @@ final class CommitCommand extends MutationCommand {
         }
         if (idempotencyKey != null) {
             commit.idempotencyKey(idempotencyKey);
+        }
+        if (!addedFiles.isEmpty()) {
+            // A raw block would make a typed table unreadable.
+            commit.expectTableMetadata(table, new byte[0]);
         }
         removedBlockIds.forEach(blockId -> commit.removeBlock(table, blockId));
         return commit.createTableIfAbsent(table).message(message);

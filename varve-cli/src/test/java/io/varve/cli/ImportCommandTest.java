@@ -53,7 +53,7 @@ class ImportCommandTest extends TableCommandTestBase {
     @ValueSource(
             strings = {
                 "id,name,price\n2,\"\",3.5\n3,,4\n",
-                "\ufeffPRICE;Name;id\r\n3,50;\"\";2\r\n\r\n;;\r\n4,00;;3\r\n",
+                "\ufeffPRICE;Name;id\r\n3,50;\"\";2\r\n\r\n4,00;;3\r\n",
                 "\nid\tname\tprice\n2\t\"\"\t3.50\n3.0\t\t4",
                 "id,name,price,\n2,\"\",3.5,\n3,,4,\n",
                 "sep=;\nid;name;price\n\"2\";\"\";3.5\n3;; 4\n"
@@ -216,5 +216,22 @@ class ImportCommandTest extends TableCommandTestBase {
                 .contains("12345678901234567890123.4567", "18446744073709551615");
         assertThat(queryRows("SELECT s, d, e, f, z, b, i FROM inferred"))
                 .isEqualTo(queryRows("SELECT s, d, e, f, z, b, i FROM t"));
+    }
+
+    @Test
+    void keepsCsvRowsThatAreEntirelyNull() throws IOException {
+        importText("t", "t.csv", "a,b\n1,x\n,\nNA,NA\n", "--null", "NA").assertExitCode(0);
+        Path file = directory.resolve("export.csv");
+        runJson("export", database, "t", "--file", file).assertExitCode(0);
+        runJson("import", database, "u", file).assertExitCode(0);
+
+        assertThat(queryRows("FROM u")).isEqualTo("[[1,'x'],[null,null],[null,null]]");
+    }
+
+    @Test
+    void reportsInvalidArrowFileWithoutStackTrace() throws IOException {
+        assertThat(importText("t", "t.arrow", "").parseJson(1).get("message").asText())
+                .contains("t.arrow", "Missing schema")
+                .doesNotContain("\tat ");
     }
 }

@@ -3,6 +3,7 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.varve.client.VarveClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -134,5 +135,28 @@ class SqlCommandTest extends TableCommandTestBase {
         runJson("table", "drop", database, "raw").assertExitCode(1);
         assertThat(runJson("table", "list", database).parseJson(0).findValuesAsText("name"))
                 .containsExactly("t");
+    }
+
+    @Test
+    void refusesRawCommitThatWouldMakeTypedTableUnreadable() throws IOException {
+        CommandResult result = runJson("commit", database, "--table", "t", "--add", writeFile("more.csv", "id\n6\n"));
+
+        assertThat(result.parseJson(1).get("message").asText()).contains("varve import");
+        assertThat(queryRows("SELECT count(*) FROM t")).isEqualTo("[[5]]");
+    }
+
+    @Test
+    void reportsCauseOfFailedScan() {
+        try (VarveClient client = connectClient()) {
+            client.getDatabase(database).newCommit().addBlock("t", new byte[1]).commit();
+        }
+
+        assertThat(runJson("sql", database, "SELECT sum(id) FROM t")
+                        .parseJson(1)
+                        .get("message")
+                        .asText())
+                .contains("Block 4", "is a raw block in a typed table");
+        runJson("commit", database, "--table", "t", "--remove", 4).assertExitCode(0);
+        assertThat(queryRows("SELECT sum(id) FROM t")).isEqualTo("[[15]]");
     }
 }

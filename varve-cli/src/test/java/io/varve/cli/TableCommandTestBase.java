@@ -1,6 +1,7 @@
 package io.varve.cli;
 
 import com.google.common.net.HostAndPort;
+import io.varve.client.VarveClient;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.storage.ObjectStores;
@@ -48,6 +49,10 @@ abstract class TableCommandTestBase {
         directory = testDirectory;
         database = directory.getFileName().toString();
         runJson("db", "create", database).assertExitCode(0);
+    }
+
+    VarveClient connectClient() {
+        return VarveClient.connect(node.getAddress());
     }
 
     Path writeFile(String name, String content) throws IOException {

@@ -93,15 +93,7 @@ final class CsvFile implements SourceFile {
                     "(FROM %1$s WHERE if(trim(%2$s) = '', true, error('The header has no name for the column of the value ' || %2$s)))"
                             .formatted(relation, unnamed);
         }
-        // Spreadsheets save a blank row as delimiters. With one column, an empty line is the only way to write null.
-        return columns.size() == 1
-                ? relation
-                : "(FROM %s WHERE %s)"
-                        .formatted(
-                                relation,
-                                columns.stream()
-                                        .map(column -> column.value() + " IS NOT NULL")
-                                        .collect(Collectors.joining(" OR ")));
+        return relation;
     }
 
     @Override

@@ -64,7 +64,8 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
         } else if (message.contains("Invalid unicode")) {
             message += "\nPass --encoding, such as --encoding windows-1252";
         }
-        return new TableException("Cannot import '" + name + "': " + message, error);
+        // DuckDB appends the stack trace of a failed Arrow reader to its message.
+        return new TableException("Cannot import '" + name + "': " + message.replaceFirst("(?s)\n\tat .*", ""), error);
     }
 
     Optional<SourceColumn> findColumn(String columnName) {

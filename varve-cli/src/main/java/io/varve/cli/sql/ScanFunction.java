@@ -35,9 +35,27 @@ final class ScanFunction
 
     record Source(TableSchema schema, Iterable<RowBlock> blocks, long rowEstimate) {}
 
-    record SharedScan(List<Column> columns, Iterator<RowBlock> blocks) {
+    static final class SharedScan {
+        private final List<Column> columns;
+        private final Iterator<RowBlock> blocks;
+        private @Nullable RuntimeException failure;
+
+        SharedScan(List<Column> columns, Iterator<RowBlock> blocks) {
+            this.columns = columns;
+            this.blocks = blocks;
+        }
+
+        /** Gives every thread the first failure, because an iterator that has failed no longer reports the cause. */
         synchronized @Nullable RowBlock pollBlock() {
-            return blocks.hasNext() ? blocks.next() : null;
+            if (failure != null) {
+                throw failure;
+            }
+            try {
+                return blocks.hasNext() ? blocks.next() : null;
+            } catch (RuntimeException e) {
+                failure = e;
+                throw e;
+            }
         }
     }
 
@@ -119,7 +137,7 @@ final class ScanFunction
                     return 0;
                 }
                 local.rows.close();
-                local.rows = block.readRows(shared.columns(), allocator);
+                local.rows = block.readRows(shared.columns, allocator);
                 local.nextRow = 0;
             }
         } catch (RuntimeException e) {
@@ -127,7 +145,7 @@ final class ScanFunction
             throw e;
         }
         int rowCount = (int) Math.min(output.capacity(), local.rows.getRowCount() - local.nextRow);
-        for (int column = 0; column < shared.columns().size(); column++) {
+        for (int column = 0; column < shared.columns.size(); column++) {
             VectorCopier.copyValues(local.rows.getVector(column), local.nextRow, rowCount, output.vector(column));
         }
         local.nextRow += rowCount;
