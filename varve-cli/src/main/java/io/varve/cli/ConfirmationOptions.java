@@ -1,5 +1,6 @@
 package io.varve.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.cli.output.Fields;
@@ -20,7 +21,14 @@ final class ConfirmationOptions {
             description = "Does not ask for confirmation.")
     private boolean isConfirmed;
 
-    /** Returns the estimate for a dry run. Otherwise runs {@code mutation} once it is confirmed. */
+    /** For a command whose arguments do not show how much it removes. */
+    void requireConfirmation() {
+        checkArgument(
+                isDryRun || isConfirmed || findConsole().isPresent(),
+                "Confirmation requires a terminal; pass --yes, or --dry-run to see the effect");
+    }
+
+    /** Returns the estimate for a dry run. Otherwise runs {@code mutation}, after a prompt if there is a terminal. */
     Fields runConfirmed(String database, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
         if (isDryRun) {
             ReleaseEstimate estimate = estimator.get();
@@ -32,12 +40,10 @@ final class ConfirmationOptions {
                     .add("block_count", estimate.blockCount())
                     .add("stored_bytes", estimate.storedBytes());
         }
-        if (!isConfirmed) {
-            Console console = Optional.ofNullable(System.console())
-                    .orElseThrow(() -> new IllegalArgumentException(
-                            "Confirmation requires a terminal; pass --yes, or --dry-run to see the effect"));
+        Optional<Console> console = findConsole();
+        if (!isConfirmed && console.isPresent()) {
             ReleaseEstimate estimate = estimator.get();
-            String answer = console.readLine(
+            String answer = console.get().readLine(
                     "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'? [y/N] ",
                     estimate.versionCount(),
                     estimate.blockCount(),
@@ -46,5 +52,9 @@ final class ConfirmationOptions {
             checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
         }
         return mutation.get();
+    }
+
+    private static Optional<Console> findConsole() {
+        return Optional.ofNullable(System.console());
     }
 }

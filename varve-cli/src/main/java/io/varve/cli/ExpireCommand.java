@@ -43,6 +43,7 @@ final class ExpireCommand extends MutationCommand {
 
     @Override
     Fields runMutation(VarveClient client) {
+        confirmation.requireConfirmation();
         checkArgument(
                 Stream.of(beforeVersion, keptVersionCount, minAge)
                                 .filter(Objects::nonNull)

@@ -129,8 +129,13 @@ class HistoryCommandsTest {
     }
 
     @Test
-    void dropRequiresConfirmationAndForce() {
-        runJson("db", "drop", name).assertExitCode(2);
+    void dropNeedsNoConfirmationWithoutTerminal() {
+        runJson("db", "drop", name).assertExitCode(0);
+        assertError(runJson("history", name), "database_not_found");
+    }
+
+    @Test
+    void dropOfDatabaseInUseRequiresForce() {
         assertThat(runJson("db", "drop", name, "--dry-run")
                         .parseJson(0)
                         .get("block_count")

@@ -18,6 +18,6 @@ public final class ObjectStores {
             }
             schemes.add(provider.getScheme());
         }
-        throw new IllegalArgumentException("Store URI scheme '" + uri.getScheme() + "' is not one of " + schemes);
+        throw new IllegalArgumentException("The scheme of store URI '" + uri + "' is not one of " + schemes);
     }
 }
