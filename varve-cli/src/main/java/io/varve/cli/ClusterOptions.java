@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of commands that contact a cluster. */
-final class ClusterOptions {
+public final class ClusterOptions {
     private static final String DEFAULT_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
 
     @Option(
@@ -31,11 +31,11 @@ final class ClusterOptions {
         return credentials.toArguments();
     }
 
-    String getEndpoints() {
+    public String getEndpoints() {
         return endpoints;
     }
 
-    Duration getTimeout() {
+    public Duration getTimeout() {
         return timeout;
     }
 
@@ -43,7 +43,7 @@ final class ClusterOptions {
         return VarveClient.builder().timeout(timeout);
     }
 
-    VarveClient openClient() {
+    public VarveClient openClient() {
         return newClientBuilder()
                 .endpoints(endpoints)
                 .credentials(credentials.getCredentials())

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The options of commands that remove versions permanently. */
-final class ConfirmationOptions {
+public final class ConfirmationOptions {
     @Option(names = "--dry-run", description = "Prints what would be removed, and changes nothing.")
     private boolean isDryRun;
 
@@ -22,14 +22,14 @@ final class ConfirmationOptions {
     private boolean isConfirmed;
 
     /** For a command whose arguments do not show how much it removes. */
-    void requireConfirmation() {
+    public void requireConfirmation() {
         checkArgument(
                 isDryRun || isConfirmed || findConsole().isPresent(),
                 "Confirmation requires a terminal; pass --yes, or --dry-run to see the effect");
     }
 
     /** Returns the estimate for a dry run. Otherwise runs {@code mutation}, after a prompt if there is a terminal. */
-    Fields runConfirmed(String database, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
+    public Fields runConfirmed(String database, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
         if (isDryRun) {
             ReleaseEstimate estimate = estimator.get();
             return new Fields()
@@ -43,12 +43,13 @@ final class ConfirmationOptions {
         Optional<Console> console = findConsole();
         if (!isConfirmed && console.isPresent()) {
             ReleaseEstimate estimate = estimator.get();
-            String answer = console.get().readLine(
-                    "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'? [y/N] ",
-                    estimate.versionCount(),
-                    estimate.blockCount(),
-                    estimate.storedBytes(),
-                    TerminalText.escapeLines(database));
+            String answer = console.get()
+                    .readLine(
+                            "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'? [y/N] ",
+                            estimate.versionCount(),
+                            estimate.blockCount(),
+                            estimate.storedBytes(),
+                            TerminalText.escapeLines(database));
             checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
         }
         return mutation.get();

@@ -36,13 +36,13 @@ public final class Invocation {
     }
 
     /** Must precede the first send. Any later failure without proof of no effect is an uncertain outcome (P3). */
-    void recordMutation(SentMutation mutation) {
+    public void recordMutation(SentMutation mutation) {
         sentMutation = mutation;
         enableInterrupts();
     }
 
     /** Records that no sent mutation has an unknown outcome any longer. */
-    void clearMutation() {
+    public void clearMutation() {
         sentMutation = null;
     }
 

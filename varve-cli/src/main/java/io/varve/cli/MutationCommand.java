@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The base of commands that send one mutation. */
-abstract class MutationCommand extends Subcommand {
+public abstract class MutationCommand extends Subcommand {
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
@@ -29,7 +29,7 @@ abstract class MutationCommand extends Subcommand {
     private @Nullable RequestId suppliedRequestId;
 
     /** Calls {@link #beginMutation}, sends the mutation and returns the result to print. */
-    abstract Fields runMutation(VarveClient client);
+    protected abstract Fields runMutation(VarveClient client);
 
     @Override
     protected final void runCommand() throws IOException {
@@ -39,7 +39,7 @@ abstract class MutationCommand extends Subcommand {
     }
 
     /** Returns the request id to send, and records it so that any later failure can print it. */
-    final RequestId beginMutation(VarveClient client, String database, @Nullable String idempotencyKey) {
+    protected final RequestId beginMutation(VarveClient client, String database, @Nullable String idempotencyKey) {
         if (suppliedRequestId == null && idempotencyKey == null) {
             // No earlier process can have sent this request, so an unreachable cluster is a plain error (R11).
             client.getClusterStatus();
@@ -51,7 +51,7 @@ abstract class MutationCommand extends Subcommand {
     }
 
     /** Runs a read that prepares the mutation. Its failure proves nothing about an earlier run with the same id or key. */
-    final <T> T readBeforeMutation(
+    protected final <T> T readBeforeMutation(
             VarveClient client, String database, @Nullable String idempotencyKey, Supplier<T> read) {
         try {
             return read.get();
@@ -65,7 +65,7 @@ abstract class MutationCommand extends Subcommand {
     }
 
     /** Begins a transaction, lets {@code stager} stage blocks and build the commit, and commits. A failure aborts it. */
-    final CommitResult commitStaged(
+    protected final CommitResult commitStaged(
             VarveClient client,
             String database,
             @Nullable String idempotencyKey,
@@ -91,7 +91,7 @@ abstract class MutationCommand extends Subcommand {
         }
     }
 
-    static Fields describeCommit(CommitResult commit) {
+    public static Fields describeCommit(CommitResult commit) {
         return new Fields()
                 .add("version", commit.version())
                 .add("replayed", commit.replayed())

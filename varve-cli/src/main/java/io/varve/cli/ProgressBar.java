@@ -5,8 +5,8 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
 /** Shows on stderr how many bytes are processed: redrawn on a terminal, and otherwise as an occasional line. */
-final class ProgressBar implements AutoCloseable {
-    static final long UNKNOWN_TOTAL = -1;
+public final class ProgressBar implements AutoCloseable {
+    public static final long UNKNOWN_TOTAL = -1;
     private static final int WIDTH = 30;
 
     private final PrintWriter stderr;
@@ -18,17 +18,17 @@ final class ProgressBar implements AutoCloseable {
     private long lastDrawNanos = startNanos;
     private long byteCount;
 
-    ProgressBar(Invocation invocation, String label, long totalBytes) {
+    public ProgressBar(Invocation invocation, String label, long totalBytes) {
         this.stderr = invocation.getStderr();
         this.label = label;
         this.totalBytes = totalBytes;
     }
 
-    synchronized void setCompletedBytes(long completedBytes) {
+    public synchronized void setCompletedBytes(long completedBytes) {
         addBytes(completedBytes - byteCount);
     }
 
-    void addBytes(long addedBytes) {
+    public void addBytes(long addedBytes) {
         byteCount += addedBytes;
         if (System.nanoTime() - lastDrawNanos >= intervalNanos) {
             drawLine(isTerminal ? "\r" : System.lineSeparator());

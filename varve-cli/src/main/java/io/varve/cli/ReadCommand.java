@@ -11,14 +11,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The base of commands that read from a cluster or directly from its store. */
-abstract class ReadCommand extends Subcommand {
+public abstract class ReadCommand extends Subcommand {
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
     @Option(names = "--store", paramLabel = "URI", description = "Reads this object store directly, and needs no node.")
     private @Nullable URI storeUri;
 
-    abstract void runRead(VarveClient client) throws IOException;
+    protected abstract void runRead(VarveClient client) throws IOException;
 
     @Override
     protected final void runCommand() throws IOException {

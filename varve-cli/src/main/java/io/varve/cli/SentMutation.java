@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** A mutation that may have reached {@code cluster}. */
-record SentMutation(ClusterOptions cluster, String database, RequestIdentity identity) {
+public record SentMutation(ClusterOptions cluster, String database, RequestIdentity identity) {
     /** Returns the shell command that makes the outcome final. */
     String formatResolveCommand() {
         List<String> words = new ArrayList<>();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that select the version to read. */
-final class SnapshotOptions {
+public final class SnapshotOptions {
     @Option(names = "--at-version", paramLabel = "N", description = "Reads this version. Default: the latest.")
     private @Nullable Long version;
 
@@ -27,7 +27,7 @@ final class SnapshotOptions {
     @Option(names = "--tag", paramLabel = "NAME", description = "Reads the version that this tag names.")
     private @Nullable String tag;
 
-    boolean isSpecified() {
+    public boolean isSpecified() {
         long optionCount =
                 Stream.of(version, time, tag).filter(Objects::nonNull).count();
         checkArgument(optionCount <= 1, "--at-version, --as-of and --tag are mutually exclusive");
@@ -35,7 +35,7 @@ final class SnapshotOptions {
         return optionCount == 1;
     }
 
-    Snapshot getSnapshot(Database database) {
+    public Snapshot getSnapshot(Database database) {
         if (!isSpecified()) {
             return database.getSnapshot();
         }
@@ -46,7 +46,7 @@ final class SnapshotOptions {
     }
 
     /** Returns the selected version. A version number needs no read, so a mutation can be repeated after it expires. */
-    long resolveVersion(Database database) {
+    public long resolveVersion(Database database) {
         return isSpecified() && version != null
                 ? version
                 : getSnapshot(database).getVersion();
