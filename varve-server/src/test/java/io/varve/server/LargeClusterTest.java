@@ -3,32 +3,66 @@ package io.varve.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeClusterTest {
     private static final int NODE_COUNT = Integer.getInteger("varve.nodes", 100);
-    private static final int SHARD_COUNT = 128;
+    private static final int SHARD_COUNT = Integer.getInteger("varve.shards", 128);
+    private static final int IDLE_SECONDS = Integer.getInteger("varve.idleSeconds", 10);
 
     @Test
-    void backgroundTrafficIsBoundedAndFailureMovesOnlyTheFailedShards() {
+    void backgroundTrafficIsBoundedAndMembershipChangesMoveFewShards() {
         VirtualCluster cluster = VirtualCluster.startBalanced(1, NODE_COUNT, SHARD_COUNT);
-        long takeoverCount = cluster.countTakeovers();
-        assertThat(takeoverCount).isLessThan(SHARD_COUNT * 5 / 4);
+        System.out.println("Takeovers during the cold start: " + cluster.countTakeovers());
+        assertThat(cluster.countTakeovers()).isLessThan(SHARD_COUNT * 5L / 4);
+        verifyIdleTraffic(cluster);
 
+        int killedIndex = findLeaderIndex(cluster, 0);
+        assertThat((long) cluster.countLedShards(killedIndex))
+                .isEqualTo(countMovedShards(cluster, "SIGKILL", cluster.getProcess(killedIndex)::kill));
+        int terminatedIndex = findLeaderIndex(cluster, killedIndex + 1);
+        assertThat((long) cluster.countLedShards(terminatedIndex))
+                .isEqualTo(countMovedShards(cluster, "SIGTERM", () -> cluster.terminateNode(terminatedIndex)));
+        assertThat(countMovedShards(cluster, "a join", () -> cluster.startNode(NODE_COUNT)))
+                .isEqualTo(SHARD_COUNT / (NODE_COUNT - 1));
+    }
+
+    private static void verifyIdleTraffic(VirtualCluster cluster) {
+        cluster.runSeconds(IDLE_SECONDS);
         cluster.messageCount = 0;
         cluster.storeRequestCount = 0;
-        cluster.runSeconds(10);
-        assertThat(cluster.messageCount / 10.0 / NODE_COUNT)
+        cluster.writeAndListCount = 0;
+        cluster.runSeconds(IDLE_SECONDS);
+        System.out.printf(
+                "In %d idle seconds: %d requests between nodes, %d store requests, of which %d writes and listings%n",
+                IDLE_SECONDS, cluster.messageCount, cluster.storeRequestCount, cluster.writeAndListCount);
+        double nodeSeconds = (double) IDLE_SECONDS * NODE_COUNT;
+        assertThat(cluster.messageCount / nodeSeconds)
                 .as("requests per node and second")
                 .isLessThan(50);
-        assertThat(cluster.storeRequestCount / 10.0 / NODE_COUNT)
+        assertThat(cluster.storeRequestCount / nodeSeconds)
                 .as("store requests per node and second")
                 .isLessThan(3);
+        assertThat(cluster.writeAndListCount / IDLE_SECONDS)
+                .as("store writes and listings per second")
+                .isLessThan(50 + SHARD_COUNT / 4);
+    }
 
-        int ledShardCount = cluster.countLedShards(7);
-        cluster.getProcess(7).kill();
+    private static int findLeaderIndex(VirtualCluster cluster, int minIndex) {
+        return IntStream.range(minIndex, NODE_COUNT)
+                .filter(index -> cluster.countLedShards(index) > 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static long countMovedShards(VirtualCluster cluster, String description, Runnable membershipChange) {
+        long previousCount = cluster.countTakeovers();
+        membershipChange.run();
         cluster.awaitBalance(Duration.ofSeconds(5));
         cluster.runSeconds(2);
-        assertThat(cluster.countTakeovers() - takeoverCount).isEqualTo(ledShardCount);
+        long movedCount = cluster.countTakeovers() - previousCount;
+        System.out.println("Takeovers after " + description + ": " + movedCount);
+        return movedCount;
     }
 }

@@ -37,6 +37,8 @@ final class VirtualCluster {
 
     long messageCount;
     long storeRequestCount;
+    /** The store requests that are billed at the price of a write. */
+    long writeAndListCount;
 
     VirtualCluster(long seed, int shardCount) {
         environment = new VirtualEnvironment(seed);

@@ -148,6 +148,7 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     }
 
     private CompletableFuture<WriteResult> writeObject(Supplier<CompletableFuture<WriteResult>> write) {
+        cluster.writeAndListCount++;
         return callStore(40, write).exceptionally(error -> new WriteResult.Unknown(WriteResult.Reason.OTHER, "Outage"));
     }
 
@@ -168,6 +169,7 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
 
     @Override
     public CompletableFuture<ListPage> list(String prefix, String continuation) {
+        cluster.writeAndListCount++;
         return callStore(20, () -> cluster.store.list(prefix, continuation));
     }
 

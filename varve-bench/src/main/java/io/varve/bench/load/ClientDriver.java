@@ -1,5 +1,7 @@
 package io.varve.bench.load;
 
+import java.util.List;
+import java.util.stream.Stream;
 import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.report.Report;
@@ -21,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests through the public client, with its default timeouts and limits. */
 public final class ClientDriver implements Driver {
-    private final VarveClient client;
-    private final Database[] databases;
+    private final List<VarveClient> clients;
+
+    /** By client and database. */
+    private final Database[][] databases;
+
     private final int firstConditionalIndex;
 
     /** By database, the highest version that any reply has shown to this worker. */
@@ -34,13 +39,13 @@ public final class ClientDriver implements Driver {
     /** Replacements that found no block to remove pass to later commits, which keeps their share. */
     private final Semaphore dueReplacements = new Semaphore(0);
 
-    ClientDriver(VarveClient client, LoadSpec spec) {
+    ClientDriver(List<VarveClient> clients, LoadSpec spec) {
         int count = spec.traffic().databaseCount();
-        this.client = client;
-        databases = IntStream.range(0, count)
+        this.clients = clients;
+        databases = clients.stream().map(client -> IntStream.range(0, count)
                 .mapToObj(spec::getDatabaseName)
                 .map(client::getDatabase)
-                .toArray(Database[]::new);
+                .toArray(Database[]::new)).toArray(Database[][]::new);
         firstConditionalIndex =
                 spec.traffic().expectsVersions() ? new DatabaseDistribution(count).getFirstQuietIndex() : count;
         knownVersions = new AtomicLongArray(count);
@@ -48,7 +53,10 @@ public final class ClientDriver implements Driver {
     }
 
     public static void main(String[] arguments) throws IOException {
-        Worker.runProcess((endpoints, spec) -> {
+        Worker.runProcess((endpoints, spec) -> new ClientDriver(Stream.generate(() -> connectClient(endpoints)).limit(spec.clientsPerWorker()).toList(), spec));
+    }
+
+    private static VarveClient connectClient(String endpoints) {
             // The callbacks only write a log record, so they need no thread of their own.
             VarveClient client = VarveClient.builder()
                     .endpoints(endpoints)
@@ -56,14 +64,13 @@ public final class ClientDriver implements Driver {
                     .callbackExecutor(Runnable::run)
                     .build();
             client.getClusterStatus();
-            return new ClientDriver(client, spec);
-        });
-    }
+return client;
+}
 
     @Override
     public CompletableFuture<Result> sendCommit(LoggedOperation commit, byte[] content) {
         int index = commit.getDatabaseIndex();
-        CommitBuilder builder = databases[index].newCommit().addBlock(LoadSpec.TABLE, content);
+        CommitBuilder builder = selectDatabaseHandle(index).newCommit().addBlock(LoadSpec.TABLE, content);
         if (commit.isKeyed()) {
             ThreadLocalRandom random = ThreadLocalRandom.current();
             builder.idempotencyKey(new UUID(random.nextLong(), random.nextLong()).toString());
@@ -95,14 +102,14 @@ public final class ClientDriver implements Driver {
     public CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation lastCommit) {
         int index = read.getDatabaseIndex();
         if (read.getKind() == Kind.BLOCK_READ && lastCommit != null) {
-            return databases[index]
+            return selectDatabaseHandle(index)
                     .getSnapshotAsync(lastCommit.getVersion())
                     .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, lastCommit.getBlockId()))
                     .thenApply(content -> lastCommit.hasContent(content) ? Result.SUCCEEDED : Result.INCORRECT);
         }
         read.setKind(Kind.LATEST_VERSION_READ);
         long minVersion = knownVersions.get(index);
-        return databases[index].getSnapshotAsync().thenApply(snapshot -> {
+        return selectDatabaseHandle(index).getSnapshotAsync().thenApply(snapshot -> {
             observeVersion(index, snapshot.getVersion());
             return snapshot.getVersion() >= minVersion ? Result.SUCCEEDED : Result.INCORRECT;
         });
@@ -110,8 +117,12 @@ public final class ClientDriver implements Driver {
 
     @Override
     public Report finishRun(OperationLog log) {
-        client.close();
+        clients.forEach(VarveClient::close);
         return new Report();
+    }
+
+    private Database selectDatabaseHandle(int databaseIndex) {
+        return databases[ThreadLocalRandom.current().nextInt(databases.length)][databaseIndex];
     }
 
     private long takeBlockToRemove(LoggedOperation commit) {

@@ -25,7 +25,7 @@ class LoadSummaryTest {
     private static final double INFINITE_MILLIS = 3_600_000;
     private static final Window WINDOW = new Window(1_000_000, 3_000_000);
     private static final LoadSpec SPEC =
-            new LoadSpec(Traffic.ofAppends(1, 2, BlockSizes.ofFixed(64)), WINDOW, 1, "test", 1);
+            new LoadSpec(Traffic.ofAppends(1, 2, BlockSizes.ofFixed(64)), WINDOW, 1, 1, "test", 1);
     private static final int[] SHARDS = {0, 1};
 
     private final OperationLog log = new OperationLog();

@@ -101,7 +101,7 @@ class VerificationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FAILED", "CONFLICT"})
+    @EnumSource(names = {"FAILED", 1, "CONFLICT"})
     void detectsErrorForAppliedCommit(Result result) {
         logCommit("applied", result);
         buildCommit("applied").commit();
