@@ -22,15 +22,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and writes the root and the log slots of one shard. */
-public record ShardLog(StoreClient store, int shard) {
-    /** Holds the records of most segments, so that replay takes one read for each. */
-    private static final int SEGMENT_SUFFIX_BYTES = 128 << 10;
-
+public record ShardLog(StoreClient store, int shard, SuffixEstimator suffixEstimator) {
     private static final int ROOT_SUFFIX_BYTES = 1024;
+
+    public ShardLog(StoreClient store, int shard) {
+        this(store, shard, new SuffixEstimator());
+    }
 
     /** Returns the same log with a store client that can be closed on its own. */
     public ShardLog newChild() {
-        return new ShardLog(store.newChild(store.getEventLoop()), shard);
+        return new ShardLog(store.newChild(store.getEventLoop()), shard, suffixEstimator);
     }
 
     public CompletableFuture<Root> readRoot() {
@@ -82,7 +83,7 @@ public record ShardLog(StoreClient store, int shard) {
     }
 
     CompletableFuture<Optional<LogEntry>> readEntry(LogPosition position) {
-        return store.readFooter(getSlotKey(position), SEGMENT_SUFFIX_BYTES, Urgency.FOREGROUND)
+        return store.readFooter(getSlotKey(position), suffixEstimator.getSuffixBytes(), Urgency.FOREGROUND)
                 .thenApply(stored -> stored.map(footer -> decodeEntry(position, footer)));
     }
 
@@ -142,8 +143,9 @@ public record ShardLog(StoreClient store, int shard) {
                 .thenApply(Optional::isPresent);
     }
 
-    private static LogEntry decodeEntry(LogPosition position, Footer footer) {
+    private LogEntry decodeEntry(LogPosition position, Footer footer) {
         if (footer.type() == ObjectType.SEGMENT) {
+            suffixEstimator.recordFooter(footer);
             return new LogEntry.Segment(position, footer.bytes());
         }
         EpochId nextEpoch = EpochId.fromMessage(footer.parse(ObjectType.SEAL, StoredEpoch.parser()));
