@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 class LargeClusterTest {
     private static final int NODE_COUNT = Integer.getInteger("varve.nodes", 100);
     private static final int SHARD_COUNT = Integer.getInteger("varve.shards", 128);
+    private static final int SETTLE_SECONDS = Integer.getInteger("varve.settleSeconds", 0);
     private static final int IDLE_SECONDS = Integer.getInteger("varve.idleSeconds", 10);
 
     @Test
@@ -29,7 +30,8 @@ class LargeClusterTest {
     }
 
     private static void verifyIdleTraffic(VirtualCluster cluster) {
-        cluster.runSeconds(IDLE_SECONDS);
+        // The sweeps that follow a takeover repeat at doubling intervals.
+        cluster.runSeconds(SETTLE_SECONDS);
         cluster.messageCount = 0;
         cluster.storeRequestCount = 0;
         cluster.writeAndListCount = 0;

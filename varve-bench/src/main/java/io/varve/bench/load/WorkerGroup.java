@@ -97,7 +97,7 @@ public final class WorkerGroup implements AutoCloseable {
         Traffic traffic = spec.traffic();
         double requestBytes = traffic.blockSizes().getMeanBytes() + LoadGenerator.REQUEST_OVERHEAD_BYTES;
         long bytesPerSecond = (long) (traffic.commitsPerSecond() * requestBytes / spec.workerCount());
-        long heapMib = Math.min(4096, 192 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
+        long heapMib = Math.min(4096, 192 + spec.clientsPerWorker() / 4 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
         // Without a limit, each of many JVMs sizes its thread pools for the whole machine.
         int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / spec.workerCount());
         return List.of(
