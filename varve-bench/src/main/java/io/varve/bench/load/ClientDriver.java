@@ -1,7 +1,5 @@
 package io.varve.bench.load;
 
-import java.util.List;
-import java.util.stream.Stream;
 import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.report.Report;
@@ -12,6 +10,7 @@ import io.varve.client.VersionConflictException;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.security.Credentials;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests through the public client, with its default timeouts and limits. */
@@ -42,10 +42,12 @@ public final class ClientDriver implements Driver {
     ClientDriver(List<VarveClient> clients, LoadSpec spec) {
         int count = spec.traffic().databaseCount();
         this.clients = clients;
-        databases = clients.stream().map(client -> IntStream.range(0, count)
-                .mapToObj(spec::getDatabaseName)
-                .map(client::getDatabase)
-                .toArray(Database[]::new)).toArray(Database[][]::new);
+        databases = clients.stream()
+                .map(client -> IntStream.range(0, count)
+                        .mapToObj(spec::getDatabaseName)
+                        .map(client::getDatabase)
+                        .toArray(Database[]::new))
+                .toArray(Database[][]::new);
         firstConditionalIndex =
                 spec.traffic().expectsVersions() ? new DatabaseDistribution(count).getFirstQuietIndex() : count;
         knownVersions = new AtomicLongArray(count);
@@ -53,19 +55,23 @@ public final class ClientDriver implements Driver {
     }
 
     public static void main(String[] arguments) throws IOException {
-        Worker.runProcess((endpoints, spec) -> new ClientDriver(Stream.generate(() -> connectClient(endpoints)).limit(spec.clientsPerWorker()).toList(), spec));
+        Worker.runProcess((endpoints, spec) -> new ClientDriver(
+                Stream.generate(() -> connectClient(endpoints))
+                        .limit(spec.clientsPerWorker())
+                        .toList(),
+                spec));
     }
 
     private static VarveClient connectClient(String endpoints) {
-            // The callbacks only write a log record, so they need no thread of their own.
-            VarveClient client = VarveClient.builder()
-                    .endpoints(endpoints)
-                    .credentials(Credentials.fromEnvironment())
-                    .callbackExecutor(Runnable::run)
-                    .build();
-            client.getClusterStatus();
-return client;
-}
+        // The callbacks only write a log record, so they need no thread of their own.
+        VarveClient client = VarveClient.builder()
+                .endpoints(endpoints)
+                .credentials(Credentials.fromEnvironment())
+                .callbackExecutor(Runnable::run)
+                .build();
+        client.getClusterStatus();
+        return client;
+    }
 
     @Override
     public CompletableFuture<Result> sendCommit(LoggedOperation commit, byte[] content) {

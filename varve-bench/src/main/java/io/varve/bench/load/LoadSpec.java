@@ -8,7 +8,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param window the measured interval; the warm-up lasts from time 0 to its start
  * @param clientsPerWorker the number of clients in each worker process, each with its own connections
  */
-public record LoadSpec(Traffic traffic, Window window, int workerCount, int clientsPerWorker, String namePrefix, long seed) {
+public record LoadSpec(
+        Traffic traffic, Window window, int workerCount, int clientsPerWorker, String namePrefix, long seed) {
     /** The only table of each database. */
     public static final String TABLE = "events";
 
@@ -16,7 +17,11 @@ public record LoadSpec(Traffic traffic, Window window, int workerCount, int clie
     private static final int MAX_CLIENTS_PER_WORKER = 4096;
 
     public LoadSpec {
-        checkArgument(clientsPerWorker >= 1 && clientsPerWorker <= MAX_CLIENTS_PER_WORKER, "The client count per worker is %s; expected 1 to %s", clientsPerWorker, MAX_CLIENTS_PER_WORKER);
+        checkArgument(
+                clientsPerWorker >= 1 && clientsPerWorker <= MAX_CLIENTS_PER_WORKER,
+                "The client count per worker is %s; expected 1 to %s",
+                clientsPerWorker,
+                MAX_CLIENTS_PER_WORKER);
         checkArgument(
                 workerCount >= 1 && workerCount <= MAX_WORKER_COUNT,
                 "The worker count is %s; expected 1 to %s",

@@ -64,7 +64,11 @@ public final class BenchOptions {
     @Nullable
     Integer workerCount;
 
-    @Option(names = "--clients-per-worker", scope = INHERIT, paramLabel = "N", description = "Clients in each worker process, each with its own connections. Default: 1.")
+    @Option(
+            names = "--clients-per-worker",
+            scope = INHERIT,
+            paramLabel = "N",
+            description = "Clients in each worker process, each with its own connections. Default: 1.")
     int clientsPerWorker = 1;
 
     @Option(
@@ -208,7 +212,7 @@ public final class BenchOptions {
                 traffic,
                 new Window(TimeUnit.MICROSECONDS.convert(warmUp), TimeUnit.MICROSECONDS.convert(end)),
                 Objects.requireNonNullElse(workerCount, defaultWorkerCount),
-clientsPerWorker,
+                clientsPerWorker,
                 namePrefix == null
                         ? "bench-"
                                 + HexFormat.of()

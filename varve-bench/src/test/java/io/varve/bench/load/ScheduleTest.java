@@ -15,7 +15,8 @@ class ScheduleTest {
             new Traffic(
                     40_000, 0.1, 12_000, new BlockSizes(BlockSizes.Shape.LOGNORMAL, 2048, 16_384), 0.25, 0.05, true),
             new Window(4_000_000, 24_000_000),
-            8, 1,
+            8,
+            1,
             "test",
             1);
     private static final int FIRST_QUIET_INDEX = new DatabaseDistribution(12_000).getFirstQuietIndex();

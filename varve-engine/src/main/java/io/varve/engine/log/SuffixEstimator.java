@@ -1,7 +1,7 @@
 package io.varve.engine.log;
 
-import io.varve.engine.store.Footer;
 import com.google.common.primitives.Ints;
+import io.varve.engine.store.Footer;
 
 /**
  * Predicts how much of a segment's end holds its records. Too little costs a second read. Too much downloads blocks,

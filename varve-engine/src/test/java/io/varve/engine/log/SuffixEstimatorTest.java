@@ -1,10 +1,11 @@
 package io.varve.engine.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.varve.engine.store.Footer;
 import io.varve.engine.store.ObjectType;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SuffixEstimatorTest {
     private final SuffixEstimator estimator = new SuffixEstimator();
@@ -18,7 +19,8 @@ class SuffixEstimatorTest {
     }
 
     private int estimateAfterSegment(int footerBytes, long bodyBytes) {
-        estimator.recordFooter(new Footer("key", ObjectType.SEGMENT, ByteString.copyFrom(new byte[footerBytes]), bodyBytes, "token"));
+        estimator.recordFooter(
+                new Footer("key", ObjectType.SEGMENT, ByteString.copyFrom(new byte[footerBytes]), bodyBytes, "token"));
         return estimator.getSuffixBytes();
     }
 }
