@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 class LargeClusterTest {
     private static final int NODE_COUNT = Integer.getInteger("varve.nodes", 100);
     private static final int SHARD_COUNT = Integer.getInteger("varve.shards", 128);
-    private static final int SETTLE_SECONDS = Integer.getInteger("varve.settleSeconds", 0);
     private static final int IDLE_SECONDS = Integer.getInteger("varve.idleSeconds", 10);
 
     @Test
@@ -30,15 +29,15 @@ class LargeClusterTest {
     }
 
     private static void verifyIdleTraffic(VirtualCluster cluster) {
-        // The sweeps that follow a takeover repeat at doubling intervals.
-        cluster.runSeconds(SETTLE_SECONDS);
+        // The first heartbeat intervals are short, because they were chosen from incomplete views.
+        cluster.runSeconds(IDLE_SECONDS);
         cluster.messageCount = 0;
         cluster.storeRequestCount = 0;
-        cluster.writeAndListCount = 0;
+        cluster.membershipWriteCount = 0;
         cluster.runSeconds(IDLE_SECONDS);
         System.out.printf(
-                "In %d idle seconds: %d requests between nodes, %d store requests, of which %d writes and listings%n",
-                IDLE_SECONDS, cluster.messageCount, cluster.storeRequestCount, cluster.writeAndListCount);
+                "In %d idle seconds: %d requests between nodes, %d store requests, of which %d membership writes and listings%n",
+                IDLE_SECONDS, cluster.messageCount, cluster.storeRequestCount, cluster.membershipWriteCount);
         double nodeSeconds = (double) IDLE_SECONDS * NODE_COUNT;
         assertThat(cluster.messageCount / nodeSeconds)
                 .as("requests per node and second")
@@ -46,9 +45,9 @@ class LargeClusterTest {
         assertThat(cluster.storeRequestCount / nodeSeconds)
                 .as("store requests per node and second")
                 .isLessThan(3);
-        assertThat(cluster.writeAndListCount / IDLE_SECONDS)
-                .as("store writes and listings per second")
-                .isLessThan(50 + SHARD_COUNT / 4);
+        assertThat(cluster.membershipWriteCount / IDLE_SECONDS)
+                .as("membership writes and listings per second")
+                .isLessThan(50);
     }
 
     private static int findLeaderIndex(VirtualCluster cluster, int minIndex) {

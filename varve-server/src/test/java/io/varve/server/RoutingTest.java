@@ -15,6 +15,7 @@ import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,24 @@ class RoutingTest {
         Failure failure = readBlock(2, receipt).getFailure();
         assertThat(failure.getCode()).isEqualTo(FailureCode.CORRUPT_DATA);
         assertThat(failure.getMessage()).contains(keys.get(0));
+    }
+
+    @Test
+    void blockReadPostponesLogReplayOnlyWhileTheLeaderAnswersProbes() {
+        CommitReceipt receipt = commitUncompressed(generateBytes(100)).getReceipt();
+        String leaderAddress = cluster.getProcess(0).address;
+        long startNanos = cluster.environment.nanoTime();
+        // Drops the forwarded read, but not the probe that follows it.
+        cluster.dropsRequest =
+                (from, to) -> to.equals(leaderAddress) && cluster.environment.nanoTime() - startNanos < 10_000_000;
+        assertThat(readBlock(1, receipt).hasBlockContent()).isTrue();
+        long pauseNanos = cluster.environment.nanoTime();
+        assertThat(Duration.ofNanos(pauseNanos - startNanos).toMillis()).isBetween(1000L, 2000L);
+
+        cluster.isolateNode(0);
+        assertThat(readBlock(2, receipt).hasBlockContent()).isTrue();
+        assertThat(Duration.ofNanos(cluster.environment.nanoTime() - pauseNanos).toMillis())
+                .isLessThan(400);
     }
 
     @Test

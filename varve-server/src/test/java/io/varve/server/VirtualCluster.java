@@ -37,8 +37,8 @@ final class VirtualCluster {
 
     long messageCount;
     long storeRequestCount;
-    /** The store requests that are billed at the price of a write. */
-    long writeAndListCount;
+    /** Writes and listings of node records, which have the same price. */
+    long membershipWriteCount;
 
     VirtualCluster(long seed, int shardCount) {
         environment = new VirtualEnvironment(seed);

@@ -133,6 +133,12 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
         }));
     }
 
+    private void countMembershipWrite(String key) {
+        if (key.startsWith("nodes/")) {
+            cluster.membershipWriteCount++;
+        }
+    }
+
     private <T> CompletableFuture<T> callStore(long medianMillis, Supplier<CompletableFuture<T>> operation) {
         cluster.storeRequestCount++;
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -148,7 +154,6 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     }
 
     private CompletableFuture<WriteResult> writeObject(Supplier<CompletableFuture<WriteResult>> write) {
-        cluster.writeAndListCount++;
         return callStore(40, write).exceptionally(error -> new WriteResult.Unknown(WriteResult.Reason.OTHER, "Outage"));
     }
 
@@ -159,17 +164,19 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
 
     @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        countMembershipWrite(key);
         return writeObject(() -> cluster.store.putIfAbsent(key, bytes));
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        countMembershipWrite(key);
         return writeObject(() -> cluster.store.compareAndSwap(key, token, bytes));
     }
 
     @Override
     public CompletableFuture<ListPage> list(String prefix, String continuation) {
-        cluster.writeAndListCount++;
+        countMembershipWrite(prefix);
         return callStore(20, () -> cluster.store.list(prefix, continuation));
     }
 

@@ -101,7 +101,7 @@ class VerificationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FAILED", 1, "CONFLICT"})
+    @EnumSource(names = {"FAILED", "CONFLICT"})
     void detectsErrorForAppliedCommit(Result result) {
         logCommit("applied", result);
         buildCommit("applied").commit();

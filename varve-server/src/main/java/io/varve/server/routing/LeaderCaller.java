@@ -6,10 +6,13 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Delivers requests to the leader of a shard, whether that is this node or another. Thread-safe. */
@@ -17,10 +20,14 @@ final class LeaderCaller {
     private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final Request STATUS_REQUEST = Request.newBuilder()
+            .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
+            .build();
 
     private final Environment environment;
     private final EventLoop eventLoop;
     private final Transport transport;
+    private final Map<String, CompletableFuture<Response>> pendingProbes = new ConcurrentHashMap<>();
 
     LeaderCaller(Environment environment, Transport transport) {
         this.environment = environment;
@@ -58,6 +65,16 @@ final class LeaderCaller {
                         return callUntil(route, request, deadlineNanos);
                     },
                     eventLoop);
+        });
+    }
+
+    /** Returns whether the node at {@code address} answers from memory. Concurrent calls share one request. */
+    CompletableFuture<Boolean> probeLeader(String address) {
+        CompletableFuture<Response> probe = pendingProbes.computeIfAbsent(
+                address, ignored -> transport.send(address, STATUS_REQUEST, HOLD_TIMEOUT_NANOS));
+        return probe.handle((response, error) -> {
+            pendingProbes.remove(address, probe);
+            return error == null && response.hasCluster();
         });
     }
 

@@ -9,6 +9,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
@@ -134,12 +135,19 @@ public final class RequestRouter {
         Destination destination = route.getDestination();
         // During its own takeover a node has no leader to wait for (P5).
         long localDelayNanos = route.getShard().getStatus().isLeader() ? LOCAL_HEDGE_DELAY_NANOS : 0;
-        return new HedgedRead(route.getShard(), request)
-                .awaitResponse(
-                        leaderCaller.sendAttempt(route, destination, request),
-                        eventLoop,
-                        Requests.getWaitNanos(request)
-                                + (destination.isLocal() ? localDelayNanos : REMOTE_HEDGE_DELAY_NANOS));
+        HedgedRead read = new HedgedRead(route.getShard(), request);
+        CompletableFuture<Response> leaderResponse = leaderCaller.sendAttempt(route, destination, request);
+        if (request.hasReadBlock() && destination.isRemote()) {
+            // Every node gets block reads, so hedging around busy leaders would make every node replay every log.
+            Cancellable probeTimer = eventLoop.schedule(
+                    REMOTE_HEDGE_DELAY_NANOS / 4,
+                    () -> leaderCaller.probeLeader(destination.address()).thenAccept(read::recordProbeResult));
+            leaderResponse.thenRun(probeTimer::cancel);
+        }
+        return read.awaitResponse(
+                leaderResponse,
+                eventLoop,
+                Requests.getWaitNanos(request) + (destination.isLocal() ? localDelayNanos : REMOTE_HEDGE_DELAY_NANOS));
     }
 
     private CompletableFuture<Response> prepareAndSend(ShardRoute route, Request request) {
