@@ -35,6 +35,7 @@ class VerificationTest {
             Traffic.ofAppends(1, 1, BlockSizes.ofFixed(64)),
             new Window(0, 1_000_000),
             1,
+            1,
             UUID.randomUUID().toString(),
             1);
     private final OperationLog log = new OperationLog();
