@@ -36,6 +36,7 @@
     <duckdb.version>2.0.0.1</duckdb.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <!-- FutureReturnValueIgnored is off because it flags every terminal whenComplete callback. -->
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.arguments>
@@ -279,6 +280,12 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <!-- Child JVMs inherit this. Few of them live long enough for the optimizing compiler to pay off. -->
+            <environmentVariables>
+              <JDK_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:-UsePerfData</JDK_JAVA_OPTIONS>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>io.github.ascopes</groupId>
