@@ -53,6 +53,23 @@ final class RegressionTest extends ScenarioTestBase {
         assertThat(await(history).get(0).version()).isEqualTo(durableVersion);
     }
 
+    @Test
+    void nodeStartsAlthoughReadsOfClusterIdentityFailBriefly() {
+        await(newCommit(database, "a").commitAsync());
+        cluster.getNodes().forEach(SimulatedProcess::kill);
+        Cancellable outage = storeFaults.addRule(
+                FaultKind.INTERNAL_ERROR,
+                () -> Duration.ZERO,
+                request -> request.key().equals("cluster"));
+        cluster.restartNodes();
+        runSeconds(5);
+        outage.cancel();
+        runSeconds(5);
+
+        assertThat(cluster.getNodes()).allMatch(SimulatedProcess::isAlive);
+        assertThat(readTable()).containsExactly("a");
+    }
+
     private boolean containsText(String key, String text) {
         return cluster.getStore()
                 .getObjects()
