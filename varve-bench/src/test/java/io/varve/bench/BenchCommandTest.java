@@ -74,7 +74,8 @@ class BenchCommandTest {
                 HostAndPort.fromParts("127.0.0.1", 0),
                 null,
                 NodeOptions.builder().shardCount(2).build())) {
-            String arguments = "hot --prefix test --endpoints " + node.getAddress() + SMALL_LOAD;
+            String arguments =
+                    "hot --prefix test --dir " + directory + " --endpoints " + node.getAddress() + SMALL_LOAD;
             Report report = runBench(arguments + " --histogram " + directory.resolve("histogram"));
             assertThat(report.toJson()).contains("\"store_writes_per_commit\":null");
 

@@ -115,7 +115,8 @@ public final class VarveCommand {
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         Thread mainThread = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            if (invocation.isInterruptible()) {
+            // A normal exit must not halt, which would skip the deletion of temporary files.
+            if (invocation.isInterruptible() && !exitCode.isDone()) {
                 mainThread.interrupt();
                 exitCode.completeOnTimeout(
                         invocation.getFailureExitCode(), INTERRUPT_TIMEOUT_SECONDS, TimeUnit.SECONDS);

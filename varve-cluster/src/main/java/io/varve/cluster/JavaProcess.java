@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedWriter;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -65,6 +66,8 @@ public final class JavaProcess implements AutoCloseable {
         sampleCpuTime();
         process.toHandle().destroyForcibly();
         process.onExit().join();
+        // A killed JVM cannot delete the socket that it creates when jcmd attaches.
+        new File("/tmp", ".java_pid" + getPid()).delete();
     }
 
     /** Sends SIGTERM and returns without waiting for the exit. */

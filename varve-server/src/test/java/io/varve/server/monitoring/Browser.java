@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import java.io.File;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
@@ -14,7 +16,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 /** Headless Chromium from the PATH. Nothing is downloaded, and it resolves no host but loopback. */
 record Browser(ChromeDriver driver) implements AutoCloseable {
     /** Skips the test if Chromium is absent, except in CI, where that is a failure. */
-    static Browser start() {
+    static Browser start(Path temporaryDirectory) {
         ChromeOptions options = new ChromeOptions();
         options.setBinary(findProgram("chromium"));
         options.addArguments(
@@ -35,6 +37,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         return new Browser(new ChromeDriver(
                 new ChromeDriverService.Builder()
                         .usingDriverExecutable(findProgram("chromedriver"))
+                        .withEnvironment(Map.of("TMPDIR", temporaryDirectory.toString()))
                         .build(),
                 options));
     }

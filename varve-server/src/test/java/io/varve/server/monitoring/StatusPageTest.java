@@ -24,7 +24,7 @@ class StatusPageTest {
 
     @Test
     void tenantSignsInAndInspectsOnlyItsOwnDatabases(@TempDir Path directory) throws Exception {
-        try (Browser browser = Browser.start();
+        try (Browser browser = Browser.start(directory);
                 MonitoredCluster cluster = new MonitoredCluster(directory)) {
             NodeServer node = cluster.startNode(EngineOptions.DEFAULT);
             checkSignIn(browser, node);
