@@ -54,6 +54,9 @@ class FuzzTest {
                         "com.code_intelligence.jazzer.Jazzer",
                         "--target_class=" + target.getName(),
                         "--instrumentation_includes=io.varve.**",
+                        "--custom_hook_includes=io.varve.**",
+                        // Linux reports the parent's peak resident size as the child's, so only -Xmx limits memory.
+                        "-rss_limit_mb=0",
                         "-seed=1",
                         "-reload=0",
                         "-timeout=120",
