@@ -283,7 +283,7 @@
           <configuration>
             <!-- Child JVMs inherit this. Few of them live long enough for the optimizing compiler to pay off. -->
             <environmentVariables>
-              <JDK_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:-UsePerfData</JDK_JAVA_OPTIONS>
+              <JDK_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:-UsePerfData -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</JDK_JAVA_OPTIONS>
             </environmentVariables>
           </configuration>
         </plugin>
@@ -313,6 +313,18 @@
       <modules>
         <module>peers</module>
       </modules>
+    </profile>
+    <!-- Tests tagged "slow" run only if -Dtest selects them, or with -DexcludedGroups= as in .ci/run. -->
+    <profile>
+      <id>exclude-slow-tests</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+      </properties>
     </profile>
     <!-- The formatter check, Error Prone and NullAway run unless -Dquick is given. -->
     <profile>

@@ -9,6 +9,7 @@ import io.varve.verify.history.History;
 import io.varve.verify.history.Marker;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class FaultScenarioTest {
     /** A scenario mostly waits for leases and sweeps, so several run at once. */
     @ParameterizedTest
