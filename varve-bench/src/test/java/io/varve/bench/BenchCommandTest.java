@@ -14,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,7 @@ class BenchCommandTest {
                         field -> assertThat(report.getNumber(field)).isFinite().isPositive());
     }
 
+    @Tag("slow")
     @Test
     void importsSurviveFaultsAndLeaveNoOrphan() throws IOException {
         Report report = runBench(
