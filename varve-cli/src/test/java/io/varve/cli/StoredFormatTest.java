@@ -3,11 +3,15 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.varve.client.CommitResult;
+import io.varve.client.VarveClient;
+import io.varve.protocol.RequestId;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -62,8 +66,16 @@ class StoredFormatTest {
 
             assertThat(commitText(cluster, "one", "--idempotency-key=job-1"))
                     .contains("\"version\":1,", "\"replayed\":true");
-            assertThat(commitText(cluster, "two", "--request-id=01a2ce8b-d57a-7e8a-b77f-364aad24318e"))
-                    .contains("\"version\":2,", "\"replayed\":true");
+            try (VarveClient client = VarveClient.connect(node.getAddress())) {
+                // The recorded request lacks the metadata precondition that the commit command adds.
+                CommitResult result = client.getDatabase("acme")
+                        .newCommit()
+                        .addBlock("raw", "two".getBytes(StandardCharsets.UTF_8))
+                        .requestId(RequestId.parse("01a2ce8b-d57a-7e8a-b77f-364aad24318e"))
+                        .commit();
+                assertThat(result.version()).isEqualTo(2);
+                assertThat(result.replayed()).isTrue();
+            }
             Path rows = Files.writeString(directory.resolve("rows.csv"), "code,amount\n007,1.50\n042,2.25\n");
             assertThat(readOutput(cluster, "import", "acme", "rows", rows, "--idempotency-key=import-1"))
                     .contains("\"version\":5,", "\"replayed\":true");
