@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.ClusterFooter;
+import io.varve.engine.format.RootFooter;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.CorruptObjectException;
@@ -45,15 +46,16 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
                 MAX_SHARD_COUNT);
         return read(store, environment)
                 .thenCompose(existing -> existing.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> chooseFormat(store, environment)
-                                .thenCompose(format ->
-                                        initializeStore(new StoreClient(store, format, environment), shardCountIfNew))
+                        .orElseGet(() -> initializeStore(store, environment, shardCountIfNew)
                                 .thenCompose(ignored -> read(store, environment))
                                 .thenApply(created -> created.orElseThrow(() -> new MissingObjectException(KEY)))));
     }
 
-    /** The first root of shard 0 decides the cluster id. */
-    private static CompletableFuture<ObjectFormat> chooseFormat(ObjectStore store, Environment environment) {
+    /**
+     * The first root of shard 0 decides the cluster id. Once that shard has had a leader, the identity was written, and
+     * another one with a different shard count would hide existing databases.
+     */
+    private static CompletableFuture<?> initializeStore(ObjectStore store, Environment environment, int shardCount) {
         StoreClient client =
                 new StoreClient(store, new ObjectFormat(environment.getRandom().nextLong()), environment);
         String key = ShardLayout.getRootKey(0);
@@ -61,21 +63,25 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
                 .createRoot()
                 .thenCompose(ignored -> client.readObject(key, ByteRange.all(), Urgency.BACKGROUND, object -> {
                     ObjectFormat format = ObjectFormat.detectFormat(key, object);
-                    format.decodeFooter(key, object);
-                    return format;
+                    RootFooter footer = format.decodeFooter(key, object).parse(ObjectType.ROOT, RootFooter.parser());
+                    return new FirstRoot(format, footer.getEpoch().getNumber() > 0);
                 }))
-                .thenApply(format -> format.orElseThrow(() -> new MissingObjectException(key)));
+                .thenApply(root -> root.orElseThrow(() -> new MissingObjectException(key)))
+                .thenCompose(root -> root.hasHadLeader()
+                        ? CompletableFuture.completedFuture(null)
+                        : createObjects(new StoreClient(store, root.format(), environment), shardCount));
     }
 
     /** Roots are created first, so that a missing root in an initialized store is an error and not an empty shard. */
-    private static CompletableFuture<?> initializeStore(StoreClient client, int shardCount) {
+    private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount) {
         ByteString footer =
                 ClusterFooter.newBuilder().setShardCount(shardCount).build().toByteString();
         ByteBuffer object = client.getFormat().encodeObject(KEY, ObjectType.CLUSTER, List.of(), footer);
         return Futures.collectResults(IntStream.range(0, shardCount)
                         .mapToObj(shard -> new ShardLog(client, shard).createRoot())
                         .toList())
-                .thenCompose(ignored -> client.createObject(KEY, object, Urgency.FOREGROUND));
+                .thenCompose(ignored -> client.createObject(KEY, object, Urgency.FOREGROUND))
+                .thenAccept(token -> {});
     }
 
     private static ClusterIdentity decodeIdentity(StoredObject object) {
@@ -92,4 +98,6 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
     private static boolean isValidShardCount(int shardCount) {
         return shardCount >= 1 && shardCount <= MAX_SHARD_COUNT;
     }
+
+    private record FirstRoot(ObjectFormat format, boolean hasHadLeader) {}
 }
