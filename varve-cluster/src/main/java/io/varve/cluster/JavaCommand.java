@@ -85,7 +85,8 @@ public final class JavaCommand {
         // As an argument, the class path would exceed the length of command line that ProcessHandle reports.
         builder.environment().put("CLASSPATH", classPath);
         try {
-            JavaProcess process = new JavaProcess(builder.start(), logFile);
+            long logStartOffset = logFile.toFile().length();
+            JavaProcess process = new JavaProcess(builder.start(), logFile, logStartOffset);
             if (!isDetached) {
                 process.killOnParentExit();
             }

@@ -21,12 +21,15 @@ public final class JavaProcess implements AutoCloseable {
 
     private final Process process;
     private final Path logFile;
+    private final long logStartOffset;
     private volatile Duration lastCpuTime = Duration.ZERO;
     private volatile boolean isPaused;
 
-    JavaProcess(Process process, Path logFile) {
+    /** The bytes of {@code logFile} before {@code logStartOffset} belong to earlier processes. */
+    JavaProcess(Process process, Path logFile, long logStartOffset) {
         this.process = process;
         this.logFile = logFile;
+        this.logStartOffset = logStartOffset;
     }
 
     /**
@@ -127,7 +130,7 @@ public final class JavaProcess implements AutoCloseable {
 
     public String readLogTail() {
         try (InputStream input = Files.newInputStream(logFile)) {
-            input.skipNBytes(Math.max(0, Files.size(logFile) - LOG_TAIL_BYTES));
+            input.skipNBytes(Math.max(logStartOffset, Files.size(logFile) - LOG_TAIL_BYTES));
             return new String(input.readNBytes(LOG_TAIL_BYTES), UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read " + logFile, e);
