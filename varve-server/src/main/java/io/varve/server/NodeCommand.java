@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** The command {@code varve node}. */
 @Command(
         name = "node",
-        description = "Run one node. On SIGTERM it hands over its shards and exits.",
+        description = "Runs one node. On SIGTERM it hands over its shards and exits.",
         sortOptions = false,
         preprocessor = NodeConfiguration.class)
 public final class NodeCommand implements Callable<Integer> {

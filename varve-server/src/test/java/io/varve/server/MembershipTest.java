@@ -121,7 +121,7 @@ class MembershipTest {
     }
 
     @Test
-    void storeOutageAndBrownoutCauseNoTakeover() {
+    void storeOutageAndSlowdownCauseNoTakeover() {
         VirtualCluster cluster = VirtualCluster.startBalanced(seed, 3, SHARD_COUNT);
         String database = cluster.createDatabaseOn(0);
         long takeoverCount = cluster.countTakeovers();

@@ -25,7 +25,7 @@ final class FileBlocks extends AbstractIterator<byte[]> {
     private final long totalBytes;
     private @Nullable InputStream input;
 
-    /** Throws {@link IllegalArgumentException} if a file is missing, so that nothing is sent in vain. */
+    /** Throws {@link IllegalArgumentException} if a file is missing, before anything is sent. */
     FileBlocks(List<String> names) {
         List<File> files = names.stream()
                 .filter(name -> !name.equals(STDIN))

@@ -7,8 +7,8 @@ import com.google.common.io.MoreFiles;
 import io.varve.cli.ProgressBar;
 import io.varve.cli.ReadCommand;
 import io.varve.cli.SnapshotOptions;
-import io.varve.cli.block.CatCommand;
 import io.varve.cli.output.Fields;
+import io.varve.cli.output.TerminalText;
 import io.varve.cli.sql.Exporter;
 import io.varve.cli.sql.FileFormat;
 import io.varve.cli.sql.SqlSession;
@@ -53,7 +53,7 @@ public final class ExportCommand extends ReadCommand {
                 .or(() -> FileFormat.fromFileName(String.valueOf(file)))
                 .orElse(FileFormat.CSV);
         checkArgument(
-                file != null || !CatCommand.isStdoutTerminal() || !format.isBinary(),
+                file != null || !TerminalText.isStdoutTerminal() || !format.isBinary(),
                 "--format %s is binary; pass --file or redirect stdout",
                 Ascii.toLowerCase(format.name()));
         checkArgument(
@@ -85,8 +85,8 @@ public final class ExportCommand extends ReadCommand {
                         .add("version", table.getVersion())
                         .add("row_count", size.rowCount())
                         .add("file", file));
-            } else if (CatCommand.isStdoutTerminal()) {
-                CatCommand.writeEscaped(
+            } else if (TerminalText.isStdoutTerminal()) {
+                TerminalText.writeEscaped(
                         MoreFiles.asByteSource(output), getInvocation().getStdout());
             } else {
                 Files.copy(output, getInvocation().getStdout());

@@ -18,10 +18,6 @@ final class SectionFooter {
         this.pageCount = ByteArrays.getInt(bytes, 0);
     }
 
-    int getPageCount() {
-        return pageCount;
-    }
-
     /** Returns the offset of a page in its section. For the page count it returns the end of the last page. */
     int getPageOffset(int pageIndex) {
         return pageIndex == 0 ? 0 : ByteArrays.getInt(bytes, getDescriptorOffset(pageIndex - 1));
