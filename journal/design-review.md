@@ -17,7 +17,7 @@ without a caller. The commit path was read in the node and the shard; the other 
 | Only a warning in the manual protected the order of a partitioned store's servers. In another order, existing keys seemed absent | The first read lists each partition and fails on a misplaced key |
 | A store that had lost `cluster` was initialized again, possibly with another shard count, which hides databases | Refused once shard 0 has had a leader. This needs no further request |
 | `db drop NAME` failed in a script without `--yes` | It prompts only on a terminal. `expire` still needs `--yes`, because its arguments do not show how much it removes |
-| A failed `up` quoted the previous run's log. A bad Arrow file gave a stack trace. A store path gave "scheme 'null'" | Each message now has only the cause |
+| A failed `up` quoted the previous run's log. A bad Arrow file gave a stack trace. A store path gave "scheme 'null'" | Each message now states the cause first |
 | The manual stated no block, name or commit limits, and its first `node` example lacked the TLS options that its address needs | Added and corrected |
 
 The typed-table guard could have been a read before the commit. That keeps the request unchanged, but adds two round
