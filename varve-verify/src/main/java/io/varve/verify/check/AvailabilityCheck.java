@@ -11,7 +11,9 @@ import io.varve.verify.history.CallResult.ErrorClass;
 import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.RecordedCall;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Checks that calls go unanswered only while a fault justifies it, and that commits and reads (P5) make progress. */
@@ -21,7 +23,8 @@ final class AvailabilityCheck {
     private AvailabilityCheck() {}
 
     static void checkAvailability(RunContext context, long mutationCount, long uncertainCount) {
-        context.calls.forEach(call -> checkCall(context, call));
+        Map<List<String>, Long> firstSendNanosByOwner = new HashMap<>();
+        context.calls.forEach(call -> checkCall(context, call, findSendNanos(call, firstSendNanosByOwner)));
         if (context.options.ordinaryFailover() && uncertainCount > mutationCount / MUTATIONS_PER_UNCERTAIN_OUTCOME) {
             context.reportViolation(
                     UNJUSTIFIED_UNCERTAIN,
@@ -45,20 +48,20 @@ final class AvailabilityCheck {
         }
     }
 
-    private static void checkCall(RunContext context, RecordedCall call) {
+    private static void checkCall(RunContext context, RecordedCall call, long sendNanos) {
         if (call.hasError(ErrorClass.UNEXPECTED)) {
             context.reportViolation(UNEXPECTED_ERROR, "The client library threw an undeclared exception", call);
+        } else if (call.hasError(FailureCode.CORRUPT_DATA)
+                && !context.hasMarkerBefore(Marker.Kind.READS_DAMAGED, call.completeNanos())) {
+            context.reportViolation(UNEXPECTED_ERROR, "A call reported corruption, but no fault damaged a read", call);
         }
         if (!FailureCodes.isUnavailability(call.result())) {
             return;
         }
         boolean isUncertain = call.hasError(ErrorClass.UNCERTAIN);
-        long durationMillis = TimeUnit.NANOSECONDS.toMillis(call.completeNanos() - call.invokeNanos());
         if (context.isAfterHealing(call)) {
             context.reportViolation(NO_PROGRESS, "A call that began after the faults ended got no answer", call);
-        } else if (isUncertain
-                && !mayEndEarly(call)
-                && durationMillis < RunContext.allowForFastClock(context.options.clientTimeoutMillis())) {
+        } else if (isUncertain && hasEndedEarly(context, call, sendNanos)) {
             context.reportViolation(UNJUSTIFIED_UNCERTAIN, "The client stopped re-sending before its timeout", call);
         } else if (!isUncertain && context.options.ordinaryFailover()) {
             context.reportViolation(
@@ -68,12 +71,31 @@ final class AvailabilityCheck {
         }
     }
 
-    /** Corruption is not retried, and a staging call reports the failure of a batch that an earlier call sent. */
-    private static boolean mayEndEarly(RecordedCall call) {
-        return call.hasError(FailureCode.CORRUPT_DATA)
-                || (call.call() instanceof ClientCall.TransactionCall transaction
-                        && (transaction.step() == ClientCall.TransactionStep.STAGE
-                                || transaction.step() == ClientCall.TransactionStep.SAVEPOINT));
+    /** Corruption is not retried. Any other failure must have been retried until the client's timeout. */
+    private static boolean hasEndedEarly(RunContext context, RecordedCall call, long sendNanos) {
+        return !call.hasError(FailureCode.CORRUPT_DATA)
+                && TimeUnit.NANOSECONDS.toMillis(call.completeNanos() - sendNanos)
+                        < RunContext.allowForFastClock(context.options.clientTimeoutMillis());
+    }
+
+    /**
+     * Returns the earliest start of a request whose failure {@code call} can report. A staging call or a savepoint
+     * reports that of an earlier batch or rollback of the same owner. Calls must be passed in order of invocation.
+     */
+    private static long findSendNanos(RecordedCall call, Map<List<String>, Long> firstSendNanosByOwner) {
+        if (!(call.call() instanceof ClientCall.TransactionCall transaction)) {
+            return call.invokeNanos();
+        }
+        List<String> owner = List.of(transaction.transactionId(), transaction.owner());
+        return switch (transaction.step()) {
+            case STAGE -> firstSendNanosByOwner.computeIfAbsent(owner, unused -> call.invokeNanos());
+            case SAVEPOINT -> firstSendNanosByOwner.getOrDefault(owner, call.invokeNanos());
+            case ROLLBACK -> {
+                firstSendNanosByOwner.put(owner, call.invokeNanos());
+                yield call.invokeNanos();
+            }
+            default -> call.invokeNanos();
+        };
     }
 
     private static void checkReadsContinue(RunContext context, Marker start, Marker end) {

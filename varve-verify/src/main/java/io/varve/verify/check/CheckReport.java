@@ -8,7 +8,8 @@ import java.util.SortedMap;
  *
  * @param violations the first violations of each kind; {@code violationCount} counts all
  * @param acknowledgedCount writes that returned a receipt, including the {@code replayedCount} replayed ones
- * @param uncertainCounts mutations with an uncertain outcome, by failure code
+ * @param uncertainCounts mutations with an uncertain outcome, by failure code. Those that a deposed leader's log
+ *     position explains are counted as {@code STALE_LOG_POSITION} instead of {@code SUPERSEDED}
  * @param openCount calls whose process died before they returned
  */
 public record CheckReport(

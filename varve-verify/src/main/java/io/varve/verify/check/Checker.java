@@ -7,8 +7,11 @@ import io.varve.verify.history.History;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.RecordedCall;
 import io.varve.verify.history.StoreAudit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -21,11 +24,12 @@ public final class Checker {
         RunContext context = new RunContext(history, options);
         Map<String, List<RecordedCall>> callsByDatabase = context.calls.stream()
                 .collect(Collectors.groupingBy(RecordedCall::database, TreeMap::new, Collectors.toList()));
+        Set<RecordedCall> stalePositionCalls = new HashSet<>();
         for (List<RecordedCall> calls : callsByDatabase.values()) {
             DatabaseHistory database = DatabaseHistory.reconstructFrom(context, calls);
             OutcomeCheck.checkOutcomes(database);
             RefusalCheck.checkRefusals(database);
-            UncertaintyCheck.checkUncertainOutcomes(database);
+            stalePositionCalls.addAll(UncertaintyCheck.checkUncertainOutcomes(database));
             TransactionCheck.checkTransactions(database);
             TagCheck.checkTags(database);
             ReadCheck.checkReads(database);
@@ -43,8 +47,8 @@ public final class Checker {
                 context.calls.stream().filter(call -> call.call().isMutation()).toList();
         List<CallResult.Receipt> receipts = selectResults(mutations, CallResult.Receipt.class);
         List<CallResult.Thrown> errors = selectResults(mutations, CallResult.Thrown.class);
-        List<CallResult.Thrown> uncertain = errors.stream()
-                .filter(error -> error.errorClass() == ErrorClass.UNCERTAIN)
+        List<RecordedCall> uncertain = mutations.stream()
+                .filter(call -> call.hasError(ErrorClass.UNCERTAIN))
                 .toList();
         AvailabilityCheck.checkAvailability(context, mutations.size(), uncertain.size());
         return new CheckReport(
@@ -58,9 +62,17 @@ public final class Checker {
                         .count(),
                 uncertain.stream()
                         .collect(Collectors.groupingBy(
-                                error -> error.code().name(), TreeMap::new, Collectors.counting())),
+                                call -> stalePositionCalls.contains(call) ? "STALE_LOG_POSITION" : getFailureName(call),
+                                TreeMap::new,
+                                Collectors.counting())),
                 context.calls.stream().filter(call -> call.result() == null).count(),
                 history.getMarkers(Marker.Kind.FAULT).size());
+    }
+
+    private static String getFailureName(RecordedCall call) {
+        return ((CallResult.Thrown) Objects.requireNonNull(call.result()))
+                .code()
+                .name();
     }
 
     private static <T> List<T> selectResults(List<RecordedCall> calls, Class<T> type) {

@@ -13,6 +13,7 @@ import io.varve.verify.history.Marker;
 import io.varve.verify.history.RecordedCall;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ final class RunContext {
     private final Multiset<Violation.Kind> violationCounts = EnumMultiset.create(Violation.Kind.class);
     private final Map<String, Long> killNanosByProcess = new HashMap<>();
     private final Set<String> undisturbedProcesses = new HashSet<>();
+    private final Map<Marker.Kind, Long> firstNanosByMarkerKind = new EnumMap<>(Marker.Kind.class);
     private final long toleranceNanos;
     private final long healedNanos;
     private final long finalReadNanos;
@@ -45,6 +47,10 @@ final class RunContext {
         this.options = options;
         calls = history.getCalls();
         toleranceNanos = TimeUnit.MILLISECONDS.toNanos(options.clockToleranceMillis());
+        for (Marker.Kind kind : Marker.Kind.values()) {
+            history.getMarkers(kind)
+                    .forEach(marker -> firstNanosByMarkerKind.merge(kind, marker.timeNanos(), Math::min));
+        }
         healedNanos = findLastTime(history, Marker.Kind.HEALED);
         finalReadNanos = findLastTime(history, Marker.Kind.FINAL_READ);
         history.getMarkers(Marker.Kind.PROCESS_UNDISTURBED)
@@ -70,6 +76,12 @@ final class RunContext {
 
     boolean isUndisturbed(String process) {
         return undisturbedProcesses.contains(process);
+    }
+
+    /** Whether a marker of {@code kind} may have preceded {@code timeNanos}. */
+    boolean hasMarkerBefore(Marker.Kind kind, long timeNanos) {
+        Long markerNanos = firstNanosByMarkerKind.get(kind);
+        return markerNanos != null && !isBefore(timeNanos, markerNanos);
     }
 
     boolean hasHealed() {

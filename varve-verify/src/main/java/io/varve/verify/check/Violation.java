@@ -44,7 +44,7 @@ public record Violation(Kind kind, String message) {
         UNAVAILABLE_READ,
         /** Nothing committed, or calls failed while no fault was active. */
         NO_PROGRESS,
-        /** An exception that the client API does not declare for the call. */
+        /** An exception that the client API does not declare for the call, or a false report of corruption. */
         UNEXPECTED_ERROR,
         /** The final read is absent or incomplete, so a loss could go unnoticed. */
         INCOMPLETE_HISTORY

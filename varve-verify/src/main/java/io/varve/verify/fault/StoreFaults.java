@@ -4,6 +4,7 @@ import io.varve.simulator.Fault;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.Operation;
 import io.varve.simulator.SimulatorControl;
+import io.varve.verify.history.Marker;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ final class StoreFaults {
         List<Fault> faults = Stream.of(FaultKind.values())
                 .map(kind -> createFault(kind).probability(kind == frequentKind ? 0.4 : 0.015))
                 .toList();
+        runner.recorder().recordMarker(Marker.Kind.READS_DAMAGED, "");
         injectFaults(runner, "All store faults, mostly " + frequentKind + ",", faults);
     }
 

@@ -6,6 +6,8 @@ public record Marker(long timeNanos, Kind kind, String detail) implements Event 
     public enum Kind {
         /** A fault began. */
         FAULT,
+        /** A fault began that damages store reads, so later calls may report corruption. */
+        READS_DAMAGED,
         /** The recording process named by the detail has exited, so its open calls send nothing more. */
         PROCESS_KILLED,
         /** The recording process named by the detail is never paused, killed or cut off, so it must keep its leases. */

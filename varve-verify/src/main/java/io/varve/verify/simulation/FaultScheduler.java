@@ -7,6 +7,8 @@ import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
+import io.varve.verify.history.Marker;
+import io.varve.verify.history.Recorder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,17 +55,17 @@ final class FaultScheduler {
     private final FaultRules<StoreRequest, FaultKind> storeFaults;
     private final FaultRules<Message, MessageFault> messageFaults;
     private final long maxSkewMillis;
-    private final Consumer<String> listener;
+    private final Recorder recorder;
     private final List<Runnable> enabledFaults = new ArrayList<>();
     private final long meanGapNanos;
     private final long maxFaultMillis;
     private final int maxDelayMillis;
     private boolean isHealed;
 
-    /** Creates a scheduler that passes the description of each fault to {@code listener}. */
-    FaultScheduler(SimulatedCluster cluster, SimulationSettings settings, Consumer<String> listener) {
+    /** Creates a scheduler that records a marker for each fault in {@code recorder}. */
+    FaultScheduler(SimulatedCluster cluster, SimulationSettings settings, Recorder recorder) {
         this.cluster = cluster;
-        this.listener = listener;
+        this.recorder = recorder;
         environment = cluster.getEnvironment();
         sampler = new Sampler(environment.getRandom());
         storeFaults = cluster.getStore().getFaults();
@@ -148,6 +150,9 @@ final class FaultScheduler {
                         && (keyClass == null || request.keyClass() == keyClass)
                         && isApplicable.test(request)
                         && sampler.drawBoolean(probability));
+        if (kind == FaultKind.CORRUPT_READ || kind == FaultKind.TRUNCATED_READ) {
+            recorder.recordMarker(Marker.Kind.READS_DAMAGED, "");
+        }
         scheduleEnd("store " + kind + " sender=" + sender + " keys=" + keyClass + " probability=" + probability, rule);
     }
 
@@ -299,7 +304,7 @@ final class FaultScheduler {
 
     private void applyFault(String description, Runnable action) {
         cluster.getTrace().recordEvent(description.hashCode(), () -> "fault " + description);
-        listener.accept(description);
+        recorder.recordMarker(Marker.Kind.FAULT, description);
         action.run();
     }
 }

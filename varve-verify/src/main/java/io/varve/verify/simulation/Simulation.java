@@ -17,6 +17,7 @@ import io.varve.verify.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -87,8 +88,7 @@ public final class Simulation {
         // Some runs have faults during the initialization of the store.
         environment.runFor(sampler.drawBoolean(0.1) ? Duration.ZERO : START_DURATION);
         IntStream.range(0, settings.workerCount()).forEach(index -> workers.add(startWorker(index)));
-        FaultScheduler faults =
-                new FaultScheduler(cluster, settings, fault -> recorder.recordMarker(Marker.Kind.FAULT, fault));
+        FaultScheduler faults = new FaultScheduler(cluster, settings, recorder);
         faults.start();
         long endNanos = environment.nanoTime() + settings.faultDuration().toNanos();
         while (environment.nanoTime() < endNanos) {
@@ -154,6 +154,8 @@ public final class Simulation {
         trace.addCount("calls.replayed", report.replayedCount());
         trace.addCount("calls.rejected", report.rejectedCount());
         trace.addCount("calls.uncertain", report.uncertainCount());
+        report.uncertainCounts()
+                .forEach((cause, count) -> trace.addCount("uncertain." + cause.toLowerCase(Locale.ROOT), count));
     }
 
     private void auditReclamation() {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.Outcome;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.verify.history.CallResult;
 import io.varve.verify.history.CallResult.ErrorClass;
 import io.varve.verify.history.CallResult.LedgerState;
 import io.varve.verify.history.CallResult.OpenedVersion;
@@ -21,10 +22,13 @@ import io.varve.verify.history.ClientCall.LookUp;
 import io.varve.verify.history.ClientCall.OpenSnapshot;
 import io.varve.verify.history.Marker;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AvailabilityCheckTest {
     private final HistoryBuilder history = new HistoryBuilder();
@@ -100,6 +104,69 @@ class AvailabilityCheckTest {
                 newCommit("b"),
                 new Thrown(ErrorClass.UNEXPECTED, FailureCode.INTERNAL, "NullPointerException", null, null));
         assertThat(history.findViolations()).containsExactly(UNEXPECTED_ERROR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FAULT, 1", "READS_DAMAGED, 0"})
+    void acceptsCorruptionOnlyAfterDamagedReads(Marker.Kind kind, long expectedViolationCount) {
+        history.addCommit(newCommit("a"));
+        history.addMarker(kind, "");
+        history.addCall(newCommit("b"), newUncertainty(FailureCode.CORRUPT_DATA));
+        assertThat(history.finishAndCheck().violationCount()).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsUncertainSavepointOnlyAfterTimeoutOfBatch(boolean hasTimeoutElapsed) {
+        String id = HistoryBuilder.getId("transaction");
+        history.addCommit(newCommit("a"));
+        history.addCall(
+                new ClientCall.TransactionCall(ClientCall.TransactionStep.STAGE, id, id, ""), new CallResult.Done());
+        history.timeMillis += hasTimeoutElapsed ? history.options.clientTimeoutMillis() : 0;
+        history.addCall(
+                new ClientCall.TransactionCall(ClientCall.TransactionStep.SAVEPOINT, id, id, ""),
+                newUncertainty(FailureCode.TIMEOUT));
+        assertThat(history.findViolations()).isEqualTo(hasTimeoutElapsed ? List.of() : List.of(UNJUSTIFIED_UNCERTAIN));
+    }
+
+    @Test
+    void acceptsAndCountsStaleLogPosition() {
+        addKeyedEvents("FAULT REFUSED SUPERSEDED");
+
+        CheckReport report = history.finishAndCheck();
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.uncertainCounts()).isEqualTo(Map.of("STALE_LOG_POSITION", 1L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "REFUSED SUPERSEDED",
+                "FAULT SUPERSEDED",
+                "REFUSED FAULT SUPERSEDED",
+                "FAULT SUPERSEDED REFUSED",
+                "FAULT REFUSED HEALED SUPERSEDED",
+                "FAULT REFUSED SUPERSEDED SUPERSEDED"
+            })
+    void findsSupersededCallThatNoDeposedLeaderExplains(String events) {
+        addKeyedEvents(events);
+        assertThat(history.findViolations()).containsExactly(UNJUSTIFIED_UNCERTAIN);
+    }
+
+    /** Each word of {@code events} is a marker kind or the outcome of a commit. All commits have the same key. */
+    private void addKeyedEvents(String events) {
+        history.addCommit(newCommit("first"));
+        for (String event : events.split(" ", -1)) {
+            ClientCall commit =
+                    newCommit("job " + history.timeMillis, "job", new ClientCall.Precondition(0, List.of()));
+            switch (event) {
+                case "REFUSED" -> history.addCall(commit, HistoryBuilder.newConflict(1));
+                case "SUPERSEDED" -> history.addCall(commit, newUncertainty(FailureCode.SUPERSEDED));
+                default -> history.addMarker(Marker.Kind.valueOf(event), "");
+            }
+        }
+        history.addCommit(newCommit("last"));
     }
 
     private void addTimeout(ClientCall call, Thrown error) {

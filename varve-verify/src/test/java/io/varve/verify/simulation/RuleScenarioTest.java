@@ -3,6 +3,7 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Snapshot;
 import io.varve.client.Transaction;
@@ -222,6 +223,32 @@ final class RuleScenarioTest extends ScenarioTestBase {
 
         findLeader().kill();
 
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void callWithLogPositionOfDeposedLeaderIsSupersededAndNextCallCommits() {
+        SimulatedProcess leader = findLeader();
+        connectOnlyWorker(leader);
+        failStoreRequests(request -> request.sender() == leader);
+        leader.getEnvironment().pause();
+        CommitBuilder conflicting =
+                newCommit(connectWorker("other"), "a").idempotencyKey("job").expectVersion(7);
+        assertThatThrownBy(() -> await(conflicting.commitAsync())).isInstanceOf(VersionConflictException.class);
+
+        messageFaults.addTrigger(this::isCommitFromWorker, message -> environment.execute(leader::kill));
+        CompletableFuture<CommitResult> commit =
+                newCommit(database, "a").idempotencyKey("job").commitAsync();
+        leader.getEnvironment().resume();
+        waitUntil(() -> !leader.isAlive());
+        messageFaults.clear();
+
+        assertThatThrownBy(() -> await(commit))
+                .isInstanceOfSatisfying(
+                        UncertainOutcomeException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(FailureCode.SUPERSEDED));
+        assertThat(readTable()).isEmpty();
+        await(newCommit(database, "a").idempotencyKey("job").commitAsync());
         assertThat(readTable()).containsExactly("a");
     }
 }
