@@ -17,6 +17,13 @@ Of 70 generated variants of one CSV file, trailing delimiters made an extra colu
 now accepted and the second refused. Thousands separators and currency signs stay text, and an import prints the types that it
 inferred. Mixed line endings and lines of only spaces are refused with their cause.
 
+## Rows of nulls in CSV
+
+A row of nulls and a spreadsheet's blank row are both a line of delimiters, so skipping blank rows lost rows of an export. Writing `""`
+collides with empty strings in a table of text columns, and other programs would read a marker such as `\N` as a value. The mark is in the
+header instead: an export with such a row quotes every name, which changes nothing for other readers. The price: a comma-separated
+file saved with all text quoted and no byte order mark keeps its blank rows, as rows of nulls.
+
 ## SQL reads through a table function
 
 A registered Arrow stream can be read once and gets no projection, which rules out self-joins. A Java table function has both, but no

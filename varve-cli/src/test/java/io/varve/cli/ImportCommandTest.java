@@ -131,6 +131,21 @@ class ImportCommandTest extends TableCommandTestBase {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 150_000})
+    void keepsNullRowsInCsvRoundTrip(int leadingRowCount) throws IOException {
+        importText("t", "t.csv", "a,b\n" + "x,y\n".repeat(leadingRowCount) + ",\n")
+                .assertExitCode(0);
+        importText("t", "t.jsonl", "{\"a\":null}\n{\"a\":\"\",\"b\":\"\"}\n{\"b\":null}")
+                .assertExitCode(0);
+
+        String exported = runJson("export", database, "t").stdout().toStringUtf8();
+        importText("u", "u.csv", exported).assertExitCode(0);
+
+        assertThat(exported.replace("x,y\n", "")).isEqualTo("\"a\",\"b\"\n,\n\"\",\"\"\n,\n");
+        assertThat(queryRows("FROM u OFFSET " + leadingRowCount)).isEqualTo("[[null,null],['',''],[null,null]]");
+    }
+
     @Test
     void keepsJsonValuesExactly() throws IOException {
         String first =

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.varve.cli.sql.Exporter;
 import io.varve.cli.sql.SqlText;
 import io.varve.table.TableException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,7 @@ final class CsvFile implements SourceFile {
     private final char delimiter;
     private final long headerLine;
     private final int fieldCount;
+    private final boolean keepsNullRows;
     private final List<SourceColumn> columns = new ArrayList<>();
 
     CsvFile(Path path, ImportOptions options) throws IOException {
@@ -49,6 +52,8 @@ final class CsvFile implements SourceFile {
         fieldCount = header.getFieldCount();
         List<String> names = header.getFields().subList(0, countColumns(sample));
         checkHeader(names);
+        // Spreadsheets save a blank row as delimiters. With one column, an empty line is the only way to write null.
+        keepsNullRows = names.size() == 1 || startsWithLine(Exporter.formatQuotedHeader(names));
         boolean hasDecimalComma = options.decimalSeparator == null
                 ? delimiter == ';' && hasField(sample, DECIMAL_COMMA) && !hasField(sample, DECIMAL_POINT)
                 : options.decimalSeparator == ',';
@@ -93,7 +98,14 @@ final class CsvFile implements SourceFile {
                     "(FROM %1$s WHERE if(trim(%2$s) = '', true, error('The header has no name for the column of the value ' || %2$s)))"
                             .formatted(relation, unnamed);
         }
-        return relation;
+        return keepsNullRows
+                ? relation
+                : "(FROM %s WHERE %s)"
+                        .formatted(
+                                relation,
+                                columns.stream()
+                                        .map(column -> column.value() + " IS NOT NULL")
+                                        .collect(Collectors.joining(" OR ")));
     }
 
     @Override
@@ -133,6 +145,14 @@ final class CsvFile implements SourceFile {
                             .formatted(options.skippedLineCount + 1));
         }
         return selected;
+    }
+
+    /** Ignores the line ending, which version control may have converted. */
+    private boolean startsWithLine(String line) throws IOException {
+        byte[] expected = line.stripTrailing().getBytes(UTF_8);
+        try (InputStream input = Files.newInputStream(path)) {
+            return Arrays.equals(input.readNBytes(expected.length), expected);
+        }
     }
 
     private void checkHeader(List<String> names) {
