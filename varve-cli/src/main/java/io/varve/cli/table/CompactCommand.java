@@ -4,13 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
-import io.varve.client.RejectedException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
-import io.varve.protocol.v1.FailureCode;
 import io.varve.table.RewriteResult;
 import io.varve.table.Table;
 import io.varve.table.TableSchema;
@@ -45,24 +43,31 @@ public final class CompactCommand extends TableMutationCommand {
         checkArgument(interval.toMillis() > 0, "--interval is %s ms; expected at least 1 ms", interval.toMillis());
         Database database = client.getDatabase(databaseName);
         getInvocation().enableInterrupts();
-        compactTables(database);
-        while (isContinuous) {
-            try {
-                Thread.sleep(interval.toMillis());
-                compactTables(database);
-            } catch (UnavailableException | UncertainOutcomeException e) {
-                // A compaction changes no row, so the next pass is right whether or not this one committed.
-                getInvocation().printMessage("varve: " + e.getMessage());
-            } catch (RejectedException e) {
-                if (e.getCode() != FailureCode.ABORTED) {
-                    throw e;
-                }
-                break;
-            } catch (InterruptedException e) {
-                break;
+        try {
+            compactTables(database);
+            while (isContinuous && !Thread.currentThread().isInterrupted()) {
+                runNextPass(database);
+            }
+        } catch (RuntimeException e) {
+            // An interrupt fails the current step, which is a client call or a read or write of an Arrow channel.
+            if (!isContinuous || !Thread.currentThread().isInterrupted()) {
+                throw e;
             }
         }
+        boolean unused = Thread.interrupted();
         return describeRewrite(total);
+    }
+
+    private void runNextPass(Database database) {
+        try {
+            Thread.sleep(interval.toMillis());
+            compactTables(database);
+        } catch (UnavailableException | UncertainOutcomeException e) {
+            // A compaction changes no row, so the next pass is right whether or not this one committed.
+            getInvocation().printMessage("varve: " + e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void compactTables(Database database) {
