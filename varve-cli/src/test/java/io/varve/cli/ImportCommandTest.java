@@ -53,7 +53,7 @@ class ImportCommandTest extends TableCommandTestBase {
     @ValueSource(
             strings = {
                 "id,name,price\n2,\"\",3.5\n3,,4\n",
-                "\ufeffPRICE;Name;id\r\n3,50;\"\";2\r\n\r\n4,00;;3\r\n",
+                "\ufeffPRICE;Name;id\r\n3,50;\"\";2\r\n\r\n;;\r\n4,00;;3\r\n",
                 "\nid\tname\tprice\n2\t\"\"\t3.50\n3.0\t\t4",
                 "id,name,price,\n2,\"\",3.5,\n3,,4,\n",
                 "sep=;\nid;name;price\n\"2\";\"\";3.5\n3;; 4\n"

@@ -53,7 +53,10 @@ final class CsvFile implements SourceFile {
         List<String> names = header.getFields().subList(0, countColumns(sample));
         checkHeader(names);
         // Spreadsheets save a blank row as delimiters. With one column, an empty line is the only way to write null.
-        keepsNullRows = names.size() == 1 || startsWithLine(Exporter.formatQuotedHeader(names));
+        // With --null, a row of nulls need not be blank.
+        keepsNullRows = names.size() == 1
+                || !options.nullValues.isEmpty()
+                || startsWithLine(Exporter.formatQuotedHeader(names));
         boolean hasDecimalComma = options.decimalSeparator == null
                 ? delimiter == ';' && hasField(sample, DECIMAL_COMMA) && !hasField(sample, DECIMAL_POINT)
                 : options.decimalSeparator == ',';
