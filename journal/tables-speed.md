@@ -31,3 +31,13 @@ have seven columns, and the scan is `SELECT max(hash(COLUMNS(*)))`.
 A command costs about 1 s more than the baseline before it reads a row: the argument parser, gRPC, Arrow and Jackson all initialize.
 That alone exceeds the target wherever DuckDB needs under a second. In a profile of a large scan, the largest share was waiting for
 blocks to arrive and decompress. JSON is tokenized on one thread, because DuckDB's reader rounds long numbers.
+
+## A second measurement and profile
+
+Other generated rows (10 million, 337 MiB of Parquet), three alternating runs at a load average of 28, with no speed change in between:
+import took 3.70 s (3.40-3.71) against DuckDB's 1.37 (1.33-1.40), and the scan 2.70 (2.67-2.82) against 0.76 (0.74-0.83).
+
+Single profiled runs show no dominant cost. A small query spends about 0.3 s building picocli's model of all subcommands, 0.1 s
+configuring Logback, 0.2 s starting gRPC and 0.1 s initializing Jackson, one after another. The large scan allocates about 3 GB, half
+of it to pass strings to DuckDB, and pauses 0.2 s for collections. The optimizing compiler (3.95 s), huge pages (3.04 s) and huge pages
+with the parallel collector (3.08 s) were all slower than the default options (2.41-2.54 s).
