@@ -60,7 +60,11 @@ final class RuleScenarioTest extends ScenarioTestBase {
     @Test
     void leaderThatStepsDownGivesNoVerdictOnRequestsInFlight() {
         SimulatedProcess leader = findLeader();
-        storeFaults.addRule(FaultKind.REPLY_LOST, () -> Duration.ZERO, request -> request.sender() == leader);
+        // A failed index read would end the attempt before it is in flight.
+        storeFaults.addRule(
+                FaultKind.REPLY_LOST,
+                () -> Duration.ZERO,
+                request -> request.sender() == leader && request.keyClass() != KeyClass.INDEX);
         List<Response> responses = new ArrayList<>();
         messageFaults.addTrigger(
                 message -> message.source().equals(leader.getAddress())
