@@ -87,6 +87,11 @@ final class HttpTransport implements AutoCloseable {
     CompletableFuture<HttpReply> sendRequest(Supplier<FullHttpRequest> requestFactory) {
         ConnectionPool pool = selectPool();
         HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop);
+        // An event loop accepts tasks until its shutdown has finished.
+        if (eventLoops.isShuttingDown()) {
+            exchange.failRequest("the store is closed", null);
+            return exchange.getReply();
+        }
         if (exchanges.size() >= MAX_REQUESTS_IN_FLIGHT) {
             exchange.failRequest("the limit of " + MAX_REQUESTS_IN_FLIGHT + " requests in flight is reached", null);
             return exchange.getReply();
