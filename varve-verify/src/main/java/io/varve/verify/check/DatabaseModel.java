@@ -75,6 +75,14 @@ final class DatabaseModel {
         });
     }
 
+    /** Whether a table of the known {@code version} has other metadata than {@code commit} expects. */
+    boolean hasMetadataConflict(CommitEdits commit, long version) {
+        return commit.edits().stream()
+                .anyMatch(edit -> edit.expectedMetadata() != null
+                        && !edit.expectedMetadata()
+                                .equals(getTable(edit.table()).getMetadata(version)));
+    }
+
     private boolean isConflicting(CommitEdits commit, long version) {
         Precondition precondition = commit.precondition();
         if (precondition == null) {
@@ -92,7 +100,8 @@ final class DatabaseModel {
         if (write instanceof CommitEdits commit) {
             if (number == 0
                     || isConflicting(commit, number - 1)
-                    || (isKnown(number - 1) && lacksTarget(commit, number - 1))) {
+                    || (isKnown(number - 1)
+                            && (lacksTarget(commit, number - 1) || hasMetadataConflict(commit, number - 1)))) {
                 context.reportViolation(STALE_PRECONDITION, "The previous version does not allow this commit", version);
             }
             applyEdits(version, commit.edits());
@@ -123,6 +132,9 @@ final class DatabaseModel {
         for (TableEdit edit : edits) {
             TableModel table = getTable(edit.table());
             table.recordChange(number, !edit.drop());
+            if (edit.metadata() != null) {
+                table.setMetadata(number, edit.metadata());
+            }
             if (edit.truncate() || edit.drop()) {
                 table.removeAllBlocks(number);
             }

@@ -65,6 +65,11 @@ final class RefusalCheck {
                 sent.write instanceof CommitEdits commit
                         && LongStream.rangeClosed(minVersion, maxVersion)
                                 .anyMatch(version -> !model.isKnown(version) || model.lacksTarget(commit, version));
+            case METADATA_CONFLICT ->
+                sent.write instanceof CommitEdits commit
+                        && LongStream.rangeClosed(minVersion, maxVersion)
+                                .anyMatch(version ->
+                                        !model.isKnown(version) || model.hasMetadataConflict(commit, version));
             case VERSION_NOT_FOUND, VERSION_EXPIRED ->
                 sent.write instanceof ClientCall.RestoreVersion restore
                         && database.retention().mayBeAbsent(restore.version(), sent.getFirstInvokeNanos(), endNanos);

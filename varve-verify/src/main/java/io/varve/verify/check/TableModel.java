@@ -9,11 +9,12 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The blocks of one table name in every version. */
+/** The metadata and blocks of one table name in every version. */
 final class TableModel {
     private final String name;
     // Whether the table exists after each version that changed it.
     private final NavigableMap<Long, Boolean> changes = new TreeMap<>();
+    private final NavigableMap<Long, String> metadataChanges = new TreeMap<>();
     private final Map<Long, BlockLifetime> blocks = new LinkedHashMap<>();
     private final Map<Long, BlockLifetime> liveBlocks = new LinkedHashMap<>();
     private long blockDigest;
@@ -42,7 +43,7 @@ final class TableModel {
 
     /** Returns the table's part of the digest of the newest version. */
     long getDigest() {
-        return existsAt(Long.MAX_VALUE) ? ContentDigest.hashTable(name) + blockDigest : 0;
+        return existsAt(Long.MAX_VALUE) ? ContentDigest.hashTable(name + getMetadata(Long.MAX_VALUE)) + blockDigest : 0;
     }
 
     boolean existsAt(long version) {
@@ -67,6 +68,19 @@ final class TableModel {
 
     void recordChange(long version, boolean exists) {
         changes.put(version, exists);
+        if (!exists) {
+            setMetadata(version, "");
+        }
+    }
+
+    /** An absent table has empty metadata. */
+    String getMetadata(long version) {
+        Map.Entry<Long, String> change = metadataChanges.floorEntry(version);
+        return change == null ? "" : change.getValue();
+    }
+
+    void setMetadata(long version, String metadata) {
+        metadataChanges.put(version, metadata);
     }
 
     /** Returns false if {@code blockId} was used before. */
@@ -88,6 +102,7 @@ final class TableModel {
     /** Gives {@code version} the content of {@code sourceVersion}. */
     void restoreContent(long version, long sourceVersion) {
         long previousDigest = getDigest();
+        setMetadata(version, getMetadata(sourceVersion));
         for (long blockId : List.copyOf(blocks.keySet())) {
             OptionalLong hash = findHash(sourceVersion, blockId);
             if (hash.isEmpty()) {

@@ -1,7 +1,10 @@
 package io.varve.verify.history;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -90,9 +93,27 @@ public sealed interface ClientCall {
     /** Polls a change feed that has delivered the versions up to {@code afterVersion}. */
     record PollFeed(long afterVersion) implements ClientCall {}
 
-    /** A change to one table. Blocks are named by the first 64 bits of their content hashes. */
+    /**
+     * A change to one table. Blocks are named by the first 64 bits of their content hashes. A null {@code metadata} keeps the
+     * table's metadata, and a null {@code expectedMetadata} accepts any.
+     */
     record TableEdit(
-            String table, List<Long> addedHashes, List<Long> removedBlockIds, boolean truncate, boolean drop) {}
+            String table,
+            List<Long> addedHashes,
+            List<Long> removedBlockIds,
+            boolean truncate,
+            boolean drop,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET) @Nullable
+            String expectedMetadata,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET) @Nullable
+            String metadata) {
+        public TableEdit(
+                String table, List<Long> addedHashes, List<Long> removedBlockIds, boolean truncate, boolean drop) {
+            this(table, addedHashes, removedBlockIds, truncate, drop, null, null);
+        }
+    }
 
     /** Requires that {@code tables} did not change after {@code version} or, if there are none, exactly that version. */
     record Precondition(long version, List<String> tables) {}

@@ -6,6 +6,7 @@ import io.varve.client.Snapshot;
 import io.varve.client.TransactionInfo;
 import io.varve.client.VersionInfo;
 import io.varve.protocol.runtime.Futures;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,7 +33,10 @@ public record RecordingReader(Database database, Recorder recorder) {
                 () -> snapshot.listTables()
                         .toListAsync()
                         .thenCompose(tables -> Futures.collectResults(tables.stream()
-                                .map(table -> listTable(snapshot, table.getName()))
+                                .map(table -> listTable(
+                                        snapshot,
+                                        table.getName(),
+                                        new String(table.getMetadata(), StandardCharsets.UTF_8)))
                                 .toList())),
                 RecordingReader::digestListings);
     }
@@ -62,17 +66,17 @@ public record RecordingReader(Database database, Recorder recorder) {
                         transactions.stream().map(TransactionInfo::id).toList()));
     }
 
-    /** The blocks of one table. */
-    public record TableListing(String table, List<BlockInfo> blocks) {}
+    /** The metadata and blocks of one table. */
+    public record TableListing(String table, String metadata, List<BlockInfo> blocks) {}
 
-    private static CompletableFuture<TableListing> listTable(Snapshot snapshot, String table) {
+    private static CompletableFuture<TableListing> listTable(Snapshot snapshot, String table, String metadata) {
         return snapshot.listBlocks(table).toListAsync().thenApply(blocks -> {
             // The digest does not depend on the order, so a wrong order is recorded as an unexpected error.
             if (!com.google.common.collect.Comparators.isInStrictOrder(
                     blocks, Comparator.comparingLong(BlockInfo::getId))) {
                 throw new IllegalStateException("The blocks of table '" + table + "' are not in id order");
             }
-            return new TableListing(table, blocks);
+            return new TableListing(table, metadata, blocks);
         });
     }
 
@@ -81,7 +85,7 @@ public record RecordingReader(Database database, Recorder recorder) {
         long digest = 0;
         for (TableListing listing : listings) {
             blockCount += listing.blocks().size();
-            digest += ContentDigest.hashTable(listing.table());
+            digest += ContentDigest.hashTable(listing.table() + listing.metadata());
             for (BlockInfo block : listing.blocks()) {
                 long contentHash = HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 16);
                 digest += ContentDigest.hashBlock(listing.table(), block.getId(), contentHash);

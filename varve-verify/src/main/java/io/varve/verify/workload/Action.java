@@ -9,6 +9,7 @@ enum Action {
     UPLOAD(CommitActions::appendLargeBlock),
     CONDITIONAL_COMMIT(CommitActions::commitConditionally),
     REPLACE_BLOCKS(CommitActions::replaceBlocks),
+    METADATA(CommitActions::commitWithMetadata),
     CLEAR_TABLE(CommitActions::clearTable),
     RECREATE(CommitActions::recreateDatabase),
     JOB(RetryActions::runJob),

@@ -7,6 +7,7 @@ import io.varve.protocol.RequestId;
 import io.varve.verify.history.RecordingReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Writes that are sent once, under an id that the client library generates. */
 final class CommitActions {
@@ -39,23 +40,52 @@ final class CommitActions {
 
     /** Replaces consecutive blocks by one, as compaction does, or only removes them. Workers race for the same blocks. */
     static CompletableFuture<?> replaceBlocks(Tenant tenant) {
+        return runOnListedTable(tenant, listing -> {
+            List<Long> removed = selectRemovedBlocks(tenant, listing);
+            List<byte[]> added = removed.isEmpty() || tenant.random.nextBoolean()
+                    ? List.of(CommitPlan.generateContent(tenant.random))
+                    : List.of();
+            CommitPlan plan = createPlan(tenant).editTable(listing.table(), added, removed, false);
+            return tenant.sendCommit(
+                    tenant.random.nextBoolean() ? plan : plan.expectMetadata(listing.metadata(), null));
+        });
+    }
+
+    /** Appends under the metadata that it read, as an import does, or replaces it, as adding a column does. */
+    static CompletableFuture<?> commitWithMetadata(Tenant tenant) {
+        return runOnListedTable(
+                tenant,
+                listing -> tenant.worker.runRace(
+                        () -> tenant.sendCommit(createPlan(tenant)
+                                .editTable(
+                                        listing.table(),
+                                        List.of(CommitPlan.generateContent(tenant.random)),
+                                        List.of(),
+                                        false)
+                                .expectMetadata(listing.metadata(), null)),
+                        () -> tenant.sendCommit(createPlan(tenant)
+                                .editTable(listing.table(), List.of(), List.of(), false)
+                                .expectMetadata(listing.metadata(), tenant.worker.generateLabel()))));
+    }
+
+    /** Runs {@code action} on a table of the latest version, or appends if that version has no table. */
+    static CompletableFuture<?> runOnListedTable(
+            Tenant tenant, Function<RecordingReader.TableListing, CompletableFuture<?>> action) {
         return continueIfPresent(
                 tenant.openLatest(),
-                snapshot -> continueIfPresent(tenant.reader.listContent(snapshot), listings -> {
-                    if (listings.isEmpty()) {
-                        return appendBlocks(tenant);
-                    }
-                    RecordingReader.TableListing listing = tenant.worker.selectFrom(listings);
-                    List<Long> removed = listing.blocks().stream()
-                            .skip(tenant.random.nextInt(3))
-                            .limit(tenant.random.nextInt(1, MAX_REPLACED_BLOCK_COUNT))
-                            .map(BlockInfo::getId)
-                            .toList();
-                    List<byte[]> added = removed.isEmpty() || tenant.random.nextBoolean()
-                            ? List.of(CommitPlan.generateContent(tenant.random))
-                            : List.of();
-                    return tenant.sendCommit(createPlan(tenant).editTable(listing.table(), added, removed, false));
-                }));
+                snapshot -> continueIfPresent(
+                        tenant.reader.listContent(snapshot),
+                        listings -> listings.isEmpty()
+                                ? appendBlocks(tenant)
+                                : action.apply(tenant.worker.selectFrom(listings))));
+    }
+
+    static List<Long> selectRemovedBlocks(Tenant tenant, RecordingReader.TableListing listing) {
+        return listing.blocks().stream()
+                .skip(tenant.random.nextInt(3))
+                .limit(tenant.random.nextInt(1, MAX_REPLACED_BLOCK_COUNT))
+                .map(BlockInfo::getId)
+                .toList();
     }
 
     static CompletableFuture<?> clearTable(Tenant tenant) {

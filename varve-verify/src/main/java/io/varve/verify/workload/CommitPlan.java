@@ -7,6 +7,7 @@ import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.ClientCall.Precondition;
 import io.varve.verify.history.ClientCall.TableEdit;
 import io.varve.verify.history.ContentDigest;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -64,6 +65,31 @@ final class CommitPlan {
         return this;
     }
 
+    /** Makes the last edit require {@code expectedMetadata} and, unless {@code metadata} is null, replace it. */
+    CommitPlan expectMetadata(String expectedMetadata, @Nullable String metadata) {
+        TableEdit edit = edits.remove(edits.size() - 1);
+        edits.add(new TableEdit(
+                edit.table(),
+                edit.addedHashes(),
+                edit.removedBlockIds(),
+                edit.truncate(),
+                edit.drop(),
+                expectedMetadata,
+                metadata));
+        return this;
+    }
+
+    /** Copies the removed blocks and the metadata arguments of {@code edit}. */
+    private static void copyRewrite(TableEdit edit, CommitBuilder builder) {
+        edit.removedBlockIds().forEach(blockId -> builder.removeBlock(edit.table(), blockId));
+        if (edit.expectedMetadata() != null) {
+            builder.expectTableMetadata(edit.table(), edit.expectedMetadata().getBytes(StandardCharsets.UTF_8));
+        }
+        if (edit.metadata() != null) {
+            builder.setTableMetadata(edit.table(), edit.metadata().getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
     CommitPlan dropTable(String table) {
         edits.add(new TableEdit(table, List.of(), List.of(), false, true));
         return this;
@@ -109,7 +135,7 @@ final class CommitPlan {
                 builder.truncateTable(edit.table());
             }
             edit.addedHashes().forEach(hash -> builder.addBlock(edit.table(), content.next()));
-            edit.removedBlockIds().forEach(blockId -> builder.removeBlock(edit.table(), blockId));
+            copyRewrite(edit, builder);
         }
         if (precondition != null && precondition.tables().isEmpty()) {
             builder.expectVersion(precondition.version());

@@ -26,6 +26,7 @@ import io.varve.verify.history.ClientCall.CommitEdits;
 import io.varve.verify.history.ClientCall.Drop;
 import io.varve.verify.history.ClientCall.LookUp;
 import io.varve.verify.history.ClientCall.Precondition;
+import io.varve.verify.history.ClientCall.TableEdit;
 import io.varve.verify.history.Marker;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,6 +179,27 @@ class OutcomeCheckTest {
     void findsAcceptedRemovalOfAbsentBlock() {
         history.addCommit(new CommitEdits("b", "", "", newEdits("b", 7L), null, "", ""));
         assertThat(history.findViolations()).containsExactly(STALE_PRECONDITION);
+    }
+
+    @Test
+    void findsAcceptedStaleMetadata() {
+        history.addCommit(newMetadataCommit("b", "other"));
+        assertThat(history.findViolations()).containsExactly(STALE_PRECONDITION);
+    }
+
+    @Test
+    void findsOnlyTheUnjustifiedMetadataConflict() {
+        history.addCall(newMetadataCommit("stale", "other"), newRejection(FailureCode.METADATA_CONFLICT));
+        history.addCall(newMetadataCommit("current", ""), newRejection(FailureCode.METADATA_CONFLICT));
+        assertThat(history.finishAndCheck().violations())
+                .extracting(Violation::kind)
+                .containsExactly(UNJUSTIFIED_REFUSAL);
+    }
+
+    private static CommitEdits newMetadataCommit(String label, String expectedMetadata) {
+        TableEdit edit =
+                new TableEdit("t", List.of((long) label.hashCode()), List.of(), false, false, expectedMetadata, null);
+        return new CommitEdits(label, "", "", List.of(edit), null, "", "");
     }
 
     @Test
