@@ -27,6 +27,9 @@ public final class LogReplica {
     private static final int MAX_EARLY_SEGMENTS = 256;
     private static final long STREAMING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A failover gives many standbys a gap at once. Reading them all then would delay the new leaders' writes. */
+    private static final long GAP_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ShardLog log;
     private final IndexCache indexCache;
     private final SharedBarrier catchUpBarrier;
@@ -40,6 +43,7 @@ public final class LogReplica {
     // Records are applied only on demand, so a standby spends no CPU time on those that a checkpoint covers first.
     private @Nullable Index index;
     private int appliedEntryCount;
+    private boolean isGapRepairScheduled;
     private int pendingReadCount;
     private OptionalLong lastSegmentNanos = OptionalLong.empty();
 
@@ -134,6 +138,18 @@ public final class LogReplica {
         appendSegment(new LogEntry.Segment(
                 LogPosition.fromMessage(update.getSegment().getPosition()),
                 update.getSegment().getRecords()));
+        if (!earlySegments.isEmpty() && !isGapRepairScheduled) {
+            isGapRepairScheduled = true;
+            long delayNanos = log.store()
+                    .getEnvironment()
+                    .getRandom()
+                    .nextLong(GAP_REPAIR_DELAY_NANOS, 2 * GAP_REPAIR_DELAY_NANOS);
+            log.store().getEventLoop().schedule(delayNanos, this::repairGap);
+        }
+    }
+
+    private void repairGap() {
+        isGapRepairScheduled = false;
         if (!earlySegments.isEmpty() && catchUpBarrier.isIdle()) {
             catchUp();
         }

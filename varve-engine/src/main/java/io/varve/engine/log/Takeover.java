@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** One attempt to become a shard's leader: seal the current epoch, then name the next one in the root. */
 public final class Takeover {
     /** Covers the writes that a busy leader has in flight, so that one round of seals stops it. */
-    private static final int BUSY_SEAL_COUNT = 8;
+    private static final int BUSY_SEAL_COUNT = 10;
 
     /** How long a competing candidate gets to swap the root, in median write latencies. */
     private static final int COMPETITOR_WAIT_FACTOR = 4;
@@ -55,7 +55,11 @@ public final class Takeover {
             awaitedEpoch = end.epoch();
             return waitForCompetitor().thenCompose(ignored -> restart());
         }
-        return LogWalker.walkToSeal(sealer, end, replica.isStreaming() ? BUSY_SEAL_COUNT : 1)
+        CompletableFuture<Walk> sealing =
+                LogWalker.walkToSeal(sealer, end, replica.isStreaming() ? BUSY_SEAL_COUNT : 1);
+        // The records are applied while the seals are in flight.
+        return CompletableFuture.runAsync(replica::getIndex, log.store().getEventLoop())
+                .thenCompose(ignored -> sealing)
                 .thenCompose(walk ->
                         sealer.isOwnEpoch(walk.getEnd().epoch()) ? publishEpoch(walk, replica.getRoot()) : restart());
     }

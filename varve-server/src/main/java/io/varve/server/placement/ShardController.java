@@ -19,6 +19,7 @@ import io.varve.server.routing.ShardRoute;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class ShardController {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardController.class);
     private static final long RANK_DELAY_MILLIS = 1500;
+    private static final long WARM_UP_DELAY_MILLIS = 1000;
     private static final long MIN_TENURE_MILLIS = 300;
     private static final long TAKEOVER_BACKOFF_MILLIS = 1000;
     private static final long HANDOVER_BACKOFF_MILLIS = 200;
@@ -136,10 +138,17 @@ final class ShardController {
             if (leader.getEpoch() == 0) {
                 readRoot();
             } else if (view.isLive(leader.getNode().getId())) {
-                warmUp(ignored -> {});
+                // Standbys change during a failover, when reading the log would compete with the takeovers.
+                loop.schedule(WARM_UP_DELAY_MILLIS, this::warmUpIfStandby);
             }
         }
         publishRoute();
+    }
+
+    private void warmUpIfStandby() {
+        if (isStandby()) {
+            warmUp(ignored -> {});
+        }
     }
 
     private void adoptLeader() {
@@ -245,9 +254,11 @@ final class ShardController {
                 result -> handler.accept(result.isPresent()));
     }
 
-    /** Starts a handover if the placement prefers another node. */
-    void checkHandover() {
-        if (loop.getUptimeMillis() - leaderChangeMillis >= MIN_TENURE_MILLIS) {
+    /** Starts a handover if the placement prefers another node and {@code permit}, which is asked last, agrees. */
+    void checkHandover(BooleanSupplier permit) {
+        if (loop.getUptimeMillis() - leaderChangeMillis >= MIN_TENURE_MILLIS
+                && findUnpreparedTarget() != null
+                && permit.getAsBoolean()) {
             prepareHandover();
         }
     }
@@ -272,9 +283,14 @@ final class ShardController {
                 : null;
     }
 
-    private void prepareHandover() {
+    private @Nullable NodeDescriptor findUnpreparedTarget() {
         NodeDescriptor target = getHandoverTarget();
-        if (target == null || Objects.equals(target, preparingTarget) || !handoverBackoff.hasElapsed()) {
+        return Objects.equals(target, preparingTarget) || !handoverBackoff.hasElapsed() ? null : target;
+    }
+
+    private void prepareHandover() {
+        NodeDescriptor target = findUnpreparedTarget();
+        if (target == null) {
             return;
         }
         preparingTarget = target;
@@ -339,6 +355,8 @@ final class ShardController {
         if (state != State.HANDING_OVER) {
             updateReceiver = rank == 0 ? null : Iterables.getFirst(assignment.candidates(), null);
         }
+        NodeDescriptor standby = Iterables.getFirst(assignment.candidates(), null);
+        route.setStandbyAddress(standby == null || rank == 0 || state != State.NOT_LEADING ? "" : standby.getAddress());
         String address = leader.getNode().getAddress();
         if (state == State.LEADING || state == State.TAKING_OVER) {
             route.setDestination(Destination.LOCAL);

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 /** Delivers requests to the leader of a shard, whether that is this node or another. Thread-safe. */
 final class LeaderCaller {
     private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long STANDBY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final Request STATUS_REQUEST = Request.newBuilder()
@@ -76,6 +77,14 @@ final class LeaderCaller {
             pendingProbes.remove(address, probe);
             return error == null && response.hasCluster();
         });
+    }
+
+    /** Asks the standby at {@code address} to answer a read from its copy of the log. */
+    CompletableFuture<Response> readFromStandby(String address, Request request) {
+        Request forwarded = request.toBuilder()
+                .setInternal(InternalContext.newBuilder().setForStandby(true))
+                .build();
+        return transport.send(address, forwarded, STANDBY_TIMEOUT_NANOS);
     }
 
     /** Makes exactly one attempt. */

@@ -3,6 +3,7 @@ package io.varve.server.routing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.block.BlockStore;
+import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
@@ -31,6 +32,8 @@ public final class RequestRouter {
     private static final long REMOTE_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** A local leader reads the same store, so a hedge helps only while its writes stall. */
     private static final long LOCAL_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** The standby needs two store round trips. */
+    private static final long STANDBY_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private final List<ShardRoute> routes;
     private final Environment environment;
@@ -101,7 +104,10 @@ public final class RequestRouter {
                                     environment.getBackgroundExecutor()));
         }
         if (request.hasInternal()) {
-            return route.getShard().executeAsLeader(request);
+            Shard shard = route.getShard();
+            return request.getInternal().getForStandby() && !shard.getStatus().isLeader()
+                    ? shard.readFromStore(request)
+                    : shard.executeAsLeader(request);
         }
         if (Requests.getKind(request) == Requests.Kind.READ) {
             return budget.runOperation(
@@ -135,7 +141,7 @@ public final class RequestRouter {
         Destination destination = route.getDestination();
         // During its own takeover a node has no leader to wait for (P5).
         long localDelayNanos = route.getShard().getStatus().isLeader() ? LOCAL_HEDGE_DELAY_NANOS : 0;
-        HedgedRead read = new HedgedRead(route.getShard(), request);
+        HedgedRead read = new HedgedRead(() -> readWithoutLeader(route, request));
         CompletableFuture<Response> leaderResponse = leaderCaller.sendAttempt(route, destination, request);
         if (request.hasReadBlock() && destination.isRemote()) {
             // Every node gets block reads, so hedging around busy leaders would make every node replay every log.
@@ -148,6 +154,17 @@ public final class RequestRouter {
                 leaderResponse,
                 eventLoop,
                 Requests.getWaitNanos(request) + (destination.isLocal() ? localDelayNanos : REMOTE_HEDGE_DELAY_NANOS));
+    }
+
+    /** Prefers the standby, because any other node must first read the log since the checkpoint. */
+    private CompletableFuture<Response> readWithoutLeader(ShardRoute route, Request request) {
+        String standbyAddress = route.getStandbyAddress();
+        if (standbyAddress.isEmpty()) {
+            return route.getShard().readFromStore(request);
+        }
+        return new HedgedRead(() -> route.getShard().readFromStore(request))
+                .awaitResponse(
+                        leaderCaller.readFromStandby(standbyAddress, request), eventLoop, STANDBY_HEDGE_DELAY_NANOS);
     }
 
     private CompletableFuture<Response> prepareAndSend(ShardRoute route, Request request) {

@@ -12,6 +12,7 @@ public final class ShardRoute {
     private final Shard shard;
     private final Set<Runnable> listeners = new LinkedHashSet<>();
     private volatile Destination destination = Destination.UNKNOWN;
+    private volatile String standbyAddress = "";
 
     public ShardRoute(int index, Shard shard) {
         this.index = index;
@@ -28,6 +29,15 @@ public final class ShardRoute {
 
     Destination getDestination() {
         return destination;
+    }
+
+    String getStandbyAddress() {
+        return standbyAddress;
+    }
+
+    /** {@code address} is empty if there is no standby, or if this node has a current copy of the log itself. */
+    public void setStandbyAddress(String address) {
+        standbyAddress = address;
     }
 
     public void setDestination(Destination newDestination) {
