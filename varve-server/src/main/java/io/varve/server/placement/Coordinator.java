@@ -45,11 +45,6 @@ public final class Coordinator {
     /** Bounds the wait for a stable view, which a large cluster may never have. */
     private static final long MAX_SETTLE_MILLIS = 5000;
 
-    /** A node is busy if this many shards have had writes in flight for {@link #BUSY_MILLIS}. */
-    private static final int BUSY_SHARD_COUNT = 4;
-
-    private static final long BUSY_MILLIS = 500;
-    private static final long REBALANCE_INTERVAL_MILLIS = 1000;
     private static final long DRAIN_TIMEOUT_MILLIS = 8000;
     private static final long LEAVE_TIMEOUT_MILLIS = 1000;
     private static final long WRITE_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -74,8 +69,6 @@ public final class Coordinator {
     private long placementVersion = -1;
     private long discoveryEndMillis;
     private long lastSettledMillis;
-    private long lastIdleMillis;
-    private long nextRebalanceMillis;
     private boolean isUpdateScheduled;
 
     public Coordinator(
@@ -170,12 +163,6 @@ public final class Coordinator {
         } else if (placementVersion != view.getVersion()) {
             updatePlacement();
         }
-        if (controllers.stream()
-                        .filter(controller -> controller.getWriteStallNanos() > 0)
-                        .count()
-                < BUSY_SHARD_COUNT) {
-            lastIdleMillis = loop.getUptimeMillis();
-        }
         if (phase == Phase.RUNNING) {
             controllers.forEach(controller -> checkShard(controller, isSettled));
         } else if (phase == Phase.DRAINING) {
@@ -190,21 +177,11 @@ public final class Coordinator {
         controller.checkRoot();
         controller.checkTakeover();
         if (isSettled) {
-            controller.checkHandover(this::tryStartRebalancing);
+            controller.checkHandover();
         }
         if (controller.getWriteStallNanos() > WRITE_STALL_NANOS) {
             membership.getHeartbeat().expediteWrite();
         }
-    }
-
-    /** A busy node moves one shard at a time, because the target is usually a new process whose code is not compiled. */
-    private boolean tryStartRebalancing() {
-        long nowMillis = loop.getUptimeMillis();
-        if (nowMillis < nextRebalanceMillis && nowMillis - lastIdleMillis > BUSY_MILLIS) {
-            return false;
-        }
-        nextRebalanceMillis = nowMillis + REBALANCE_INTERVAL_MILLIS;
-        return true;
     }
 
     private boolean checkSettled() {

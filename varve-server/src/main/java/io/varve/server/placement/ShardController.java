@@ -19,7 +19,6 @@ import io.varve.server.routing.ShardRoute;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -254,11 +253,9 @@ final class ShardController {
                 result -> handler.accept(result.isPresent()));
     }
 
-    /** Starts a handover if the placement prefers another node and {@code permit}, which is asked last, agrees. */
-    void checkHandover(BooleanSupplier permit) {
-        if (loop.getUptimeMillis() - leaderChangeMillis >= MIN_TENURE_MILLIS
-                && findUnpreparedTarget() != null
-                && permit.getAsBoolean()) {
+    /** Starts a handover if the placement prefers another node. */
+    void checkHandover() {
+        if (loop.getUptimeMillis() - leaderChangeMillis >= MIN_TENURE_MILLIS) {
             prepareHandover();
         }
     }
@@ -283,14 +280,9 @@ final class ShardController {
                 : null;
     }
 
-    private @Nullable NodeDescriptor findUnpreparedTarget() {
-        NodeDescriptor target = getHandoverTarget();
-        return Objects.equals(target, preparingTarget) || !handoverBackoff.hasElapsed() ? null : target;
-    }
-
     private void prepareHandover() {
-        NodeDescriptor target = findUnpreparedTarget();
-        if (target == null) {
+        NodeDescriptor target = getHandoverTarget();
+        if (target == null || Objects.equals(target, preparingTarget) || !handoverBackoff.hasElapsed()) {
             return;
         }
         preparingTarget = target;
