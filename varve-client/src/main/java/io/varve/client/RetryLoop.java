@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
@@ -124,7 +125,9 @@ final class RetryLoop implements Poller.Task {
         router.checkLiveness(attempt.selection, attempt.startNanos);
         if (node.isSuspected()) {
             Router.Selection alternative = router.selectNode(request, node);
-            if (!alternative.node().isSuspected()) {
+            if (!alternative.node().isSuspected()
+                    && (Requests.countBlockBytes(request) == 0
+                            || policy.tryAcquireSpeculation(request.getSerializedSize()))) {
                 return alternative;
             }
         }
@@ -165,7 +168,7 @@ final class RetryLoop implements Poller.Task {
         if (result.hasFailure()) {
             return !scheduleRetry(attempt, result.getFailure());
         }
-        policy.recordSuccess();
+        policy.recordSuccess(request.getSerializedSize());
         if (result.getReplayed() && replayedResult == null) {
             replayedResult = result;
             replayDeadlineNanos = nowNanos + REPLAY_GRACE_NANOS;

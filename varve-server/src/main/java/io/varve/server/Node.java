@@ -30,6 +30,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A cluster member. It starts no thread and opens no socket, so it also runs in a deterministic simulation. */
@@ -66,7 +67,8 @@ public final class Node implements RequestHandler {
                 new IndexCache(options.indexCacheBytes(), environment),
                 options.engineOptions(),
                 id,
-                runtime.address());
+                runtime.address(),
+                new AtomicLong(options.pendingRequestBytes()));
         NodeDescriptor self = NodeDescriptor.newBuilder()
                 .setId(id)
                 .setAddress(runtime.address())

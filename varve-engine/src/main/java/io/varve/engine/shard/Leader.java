@@ -32,10 +32,11 @@ final class Leader {
     private final Watchers watchers;
     private final UploadGenerations uploadGenerations;
     private final CommitStepper commitStepper;
-    private final Admission admission = new Admission();
+    private final Admission admission;
     private final int inlineCommitBytes;
 
-    Leader(Epoch epoch, Root root, EngineOptions options) {
+    Leader(Epoch epoch, Root root, EngineOptions options, Admission admission) {
+        this.admission = admission;
         this.epoch = epoch;
         this.watchers = new Watchers(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());

@@ -30,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One shard on a memory store in virtual time, with any number of processes. */
 final class ShardFixture {
@@ -105,6 +106,7 @@ final class ShardFixture {
     /** One process. */
     final class TestNode implements ShardListener {
         final ScriptedStore connection = new ScriptedStore(store, environment);
+        final AtomicLong freeRequestBytes = new AtomicLong(Long.MAX_VALUE);
         final Shard shard;
         TestNode standby;
 
@@ -112,7 +114,10 @@ final class ShardFixture {
 
         private TestNode(String id) {
             shard = new Shard(
-                    new ShardContext(client, new IndexCache(1 << 20, environment), options, id, id + ":1"), 0, this);
+                    new ShardContext(
+                            client, new IndexCache(1 << 20, environment), options, id, id + ":1", freeRequestBytes),
+                    0,
+                    this);
         }
 
         CompletableFuture<Leadership> startTakeover() {
