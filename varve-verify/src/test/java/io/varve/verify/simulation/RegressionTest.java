@@ -8,6 +8,8 @@ import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.Outcome;
 import io.varve.client.Transaction;
+import io.varve.client.TransactionInfo;
+import io.varve.client.TransactionOptions;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionInfo;
@@ -16,10 +18,15 @@ import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.Test;
 
 /** The defects that journal/bugs-found-by-simulation.md describes. */
@@ -161,5 +168,57 @@ final class RegressionTest extends ScenarioTestBase {
         restartCluster();
         assertThat(await(database.resolveAsync(error.request())).state()).isEqualTo(Outcome.State.COMMITTED);
         assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void cleanUpOfManyJournalsDoesNotLoadEveryTimerInEachStep() {
+        int transactionCount = 100;
+        for (int index = 0; index < transactionCount; index++) {
+            Transaction transaction =
+                    await(database.beginTransactionAsync(TransactionOptions.DEFAULT.withLease(Duration.ofSeconds(20))));
+            for (int batch = 0; batch < 4; batch++) {
+                await(transaction.stageBlockAsync(TABLE, encodeText(index + "/" + batch)));
+                await(transaction.endBatchAsync());
+            }
+        }
+        runSeconds(1);
+        worker.kill();
+        runSeconds(10);
+        AtomicInteger readCount = new AtomicInteger();
+        // The filter only counts, so the trigger never fires.
+        storeFaults.addTrigger(
+                request -> request.keyClass() == KeyClass.INDEX
+                        && request.operation() == Operation.GET
+                        && readCount.incrementAndGet() < 0,
+                request -> {});
+
+        runSeconds(40);
+
+        // With a constant limit of 256 timers, each transaction costs about 250 reads.
+        assertThat(readCount.get()).isBetween(1, 120 * transactionCount);
+        assertThat(await(connectWorker("operator").listTransactions().toListAsync()))
+                .noneMatch(info -> info.state() == TransactionInfo.State.OPEN);
+    }
+
+    @Test
+    void failedBlockReadLogsNoStackTrace() {
+        String content = generateLargeContent();
+        await(newCommit(database, content).commitAsync());
+        // Caffeine logs through java.util.logging, whose default handler writes to stderr.
+        Logger logger = Logger.getLogger("com.github.benmanes.caffeine");
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        StreamHandler handler = new StreamHandler(output, new SimpleFormatter());
+        logger.addHandler(handler);
+        Cancellable fault = failStoreRequests(request -> request.keyClass() == KeyClass.DATA);
+        try {
+            assertThatThrownBy(this::readTable).isInstanceOf(UnavailableException.class);
+        } finally {
+            logger.removeHandler(handler);
+            handler.close();
+        }
+        fault.cancel();
+
+        assertThat(output.toString(StandardCharsets.UTF_8)).isEmpty();
+        assertThat(readTable()).containsExactly(content);
     }
 }
