@@ -11,15 +11,27 @@ The tests are in `RegressionTest`.
 | Reading the client, then a scenario | A transaction had committed, but repeating its uncertain commit threw a plain `UnavailableException` (P3) | The second call had a new request id and no doubtful attempt of its own | Until a refusal fences the earlier commit, a commit that is not admitted throws the earlier uncertain outcome | `repeatedTransactionCommitIsUncertainWhileEarlierOneIs` |
 | 1 of 1,500 seeds | A new client's call gave up before its timeout | It shared the discovery request of an earlier call, and its deadline | The call starts another discovery | `callThatSharesDiscoveryKeepsItsOwnTimeout` |
 | 1 of 100,000 seeds | A shard had no leader for 14 s after all faults had ended | A candidate waits four median write latencies for a competitor to swap the root. The competitor was dead, and a pause had inflated the median | The wait is at most 1 s | `takeoverAfterSlowWritesDoesNotWaitLongForDeadCandidate` |
-| 3 of 100,000 seeds | Abandoned transactions were still open after five minutes, while the leader read 1,000 index ranges a second | A clean-up step loaded the pages of 256 timers but had room for one journal entry, and expiries queued behind it. The simulation's 32-byte steps amplified this | A step selects about twice as many timers as the previous one completed. The smallest step is 256 bytes. The two changes were not measured apart | None |
-| Any seed with failing reads | A stack trace on stderr for each failed block read | Caffeine's `AsyncCache` logs failed loads | A plain cache of futures | None |
+| 3 of 100,000 seeds | Abandoned transactions were still open after five minutes, while the leader read 1,000 index ranges a second | A clean-up step loaded the pages of 256 timers but had room for one journal entry, and expiries queued behind it. The simulation's 32-byte steps amplified this | A step selects about twice as many timers as the previous one completed. The smallest step is 256 bytes. The first change alone cuts the index reads for 100 abandoned transactions from 25,072 to 5,619 | `cleanUpOfManyJournalsDoesNotLoadEveryTimerInEachStep` |
+| Any seed with failing reads | A stack trace on stderr for each failed block read | Caffeine's `AsyncCache` logs failed loads | A plain cache of futures | `failedBlockReadLogsNoStackTrace` |
 
 No seed lost a commit or applied one twice. Reusing the first request id would also have
 fixed the transaction bug, but a caller who resolves that id and then commits again would have been refused.
 
-One failure is open (1 of 20,000 seeds). A leader reports its log position without a store request (R10), so one that woke
-from a 30 s pause gave a keyed call an old position, and an earlier fence superseded the call. The outcome is safe, but the
-checker rightly calls it unjustified. Reading the root first would add a store read to the latency of every keyed commit.
+## A stale log position
+
+A leader reports its log position without a store request (R10). In 1 of 20,000 seeds, one that woke from a 30 s pause gave a
+keyed call an old position, and an earlier fence superseded the call. P3 allows that outcome, but the checker did not.
+
+| Option | Verdict |
+|---|---|
+| Read the root before reporting the position | It adds a store read to the latency of every keyed commit |
+| Send a superseded call again with a new position | Unsound: the client cannot tell whether the fence preceded the call, so a paused worker could commit after a `resolve` |
+| Keep the highest position in the client | It misses the fences of other processes |
+| Document the case, and accept it in the checker | Chosen |
+
+The checker accepts it only if a fault preceded the refusal and the call began before healing, once for each process and
+database, and counts it as `stale_log_position`. A client that always sends position zero is now a rule mutation, and fails at
+seed 4. The test for that found an older gap: a superseded call counted as a possible fence, so it justified all later ones.
 
 ## In the simulation
 
@@ -48,3 +60,11 @@ The other failures were attributed to the checks or to the settings:
 | Nodes disagree on the placement | A terminated node had exited late and was not restarted |
 | Unexpected exception | A heartbeat write is cancelled on purpose, and fsck ran before the store was initialized |
 | A timeout after healing | An 8 KiB request budget or a 16 KiB index cache, with a 2 s timeout or the data of a long run. Judged from the settings and the error, not from a trace. Long runs now have a 30 s timeout and a normal budget |
+
+A review found that three of these corrections accepted too much:
+
+| It accepted | It now requires |
+|---|---|
+| Any `CORRUPT_DATA` before healing. Only the virtual network checked the cause, so a fault test would have missed the deposed leader's false report | An earlier fault that damages reads |
+| Any early uncertain outcome of a staging call or savepoint | A whole timeout since the owner's first batch or last rollback |
+| An age of zero for a saved request id from the future | The true age. A transaction call uses the older of its two ids |
