@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test its own cluster with one database. A failed test leaves the logs in its directory. */
@@ -27,7 +28,7 @@ abstract class ClusterFixture {
     static final String DATABASE = "acme";
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     LocalCluster cluster;

@@ -29,6 +29,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,9 +45,13 @@ class MinioTest {
     private Process minio;
     private URI storeUri;
 
+    @BeforeAll
+    static void requireMinio() {
+        ExternalPrograms.requirePrograms("minio");
+    }
+
     @BeforeEach
     void startMinio() throws IOException {
-        ExternalPrograms.requirePrograms("minio");
         Path bucket = Files.createDirectories(directory.resolve("minio/varve"));
         String address = "127.0.0.1:" + Ports.allocatePorts(1);
         ProcessBuilder command = new ProcessBuilder(
