@@ -92,13 +92,17 @@ class FailoverTest {
         CompletableFuture<Leadership> takeover = candidate.startTakeover();
         environment.runFor(Duration.ofSeconds(1));
         IntStream.range(0, 50).forEach(index -> leader.execute(fixture.newCommit()));
+        List<String> trimmedKeys = new ArrayList<>(fixture.listKeys("log/"));
         // The first sweep starts up to a quarter of its interval late, and the takeover times out after 20 s.
         environment.runUntil(() -> fixture.listKeys("log/").size() < 40, Duration.ofSeconds(17));
         assertThat(fixture.listKeys("log/")).hasSizeLessThan(40);
+        trimmedKeys.removeAll(fixture.listKeys("log/"));
+        assertThat(takeover).isNotDone();
 
         candidate.connection.releaseRequests();
         environment.await(takeover);
 
+        assertThat(fixture.listKeys("log/")).containsAnyElementsOf(trimmedKeys);
         assertThat(candidate.execute(fixture.newCommit("a")).getReceipt().getVersion())
                 .isEqualTo(51);
     }
