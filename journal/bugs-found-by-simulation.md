@@ -68,3 +68,17 @@ A review found that three of these corrections accepted too much:
 | Any `CORRUPT_DATA` before healing. Only the virtual network checked the cause, so a fault test would have missed the deposed leader's false report | An earlier fault that damages reads |
 | Any early uncertain outcome of a staging call or savepoint | A whole timeout since the owner's first batch or last rollback |
 | An age of zero for a saved request id from the future | The true age. A transaction call uses the older of its two ids |
+
+### Timeouts after healing
+
+The cache explanation was tested later. The budget explanation is still unconfirmed.
+
+| Experiment | Result |
+|---|---|
+| A third run of 100,000 seeds | One failure, with a 16 KiB cache, 128-byte pages, the import mix and a 1.7 s timeout. In its trace, the leader kept writing segments and read 642 index ranges in 1.8 s. Both commits succeeded, after 1.8 and 1.9 s |
+| 400 long runs with the former timeouts and budgets | One failure, with the same cache, pages, mix and timeout. Both commits succeeded, after 2.2 and 3.8 s |
+| 100 seeds with the first failure's settings and a third of its timeout | 9 fail with the 16 KiB cache, and 1 with 16 MiB |
+| 300 long runs with the 8 KiB request budget | No failure, so there was nothing to trace |
+
+So these commits were slow, mostly from cache misses, and not blocked. The check and the settings are unchanged. A fourth run
+of 100,000 seeds passed, but only after a new workload action had changed every history.
