@@ -12,3 +12,9 @@ None of the process runs lost a commit, applied one twice or gave a false plain 
 
 In one blocked takeover before the second fix, listing a version took 2.3 s, on a heavily loaded machine and just after a
 node restart. That is close to the client's 2 s re-send interval. The scripted scenario did not reproduce it.
+
+## Found by fuzzing: an unreadable block was acknowledged
+
+Nodes trusted the content hash of a compressed block. `RequestFuzzer` flipped one bit after about 460 inputs, the
+commit succeeded, and `fsck` reported a corrupt block. Nodes now decompress and check each block unless its sender sets
+`verified`. The Java client sets it, because it makes the frame and the hash from the same bytes.
