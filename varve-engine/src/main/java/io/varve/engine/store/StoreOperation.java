@@ -6,6 +6,7 @@ import io.varve.storage.StorageException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One logical store operation, made of as many hedged and retried attempts as it needs. Runs on an event loop. */
 abstract class StoreOperation<T> {
@@ -19,6 +20,7 @@ abstract class StoreOperation<T> {
     private Cancellable timer = () -> {};
     private int attemptCount;
     private int failureCount;
+    private @Nullable StorageException storageError;
 
     StoreOperation(StoreClient client, HedgePolicy.RequestClass requestClass) {
         this.client = client;
@@ -66,12 +68,16 @@ abstract class StoreOperation<T> {
 
     final void failAttempt(Throwable error) {
         failureCount++;
+        if (error instanceof StorageException exception) {
+            storageError = exception;
+        }
         if (result.isDone() || failureCount < attemptCount) {
             return;
         }
         if (failureCount >= getMaxFailureCount()) {
             timer.cancel();
-            result.completeExceptionally(error);
+            // Corruption is not retried by callers, so it is reported only if every attempt read damaged bytes.
+            result.completeExceptionally(storageError != null ? storageError : error);
             return;
         }
         long backoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
