@@ -34,14 +34,17 @@ Each of the 25 checks detected a record that was altered to violate it.
 |---|---|---|---|---|
 | 20e9698 | 25,056 | 43 | 0 | 1 |
 | 1bbee9d | 42,947 | 39 | 0 | 3 |
+| After the last fix, 50 s | 25,633 | 28 | 0 | 0 |
+| The same on five machines, 60 s | 28,645 | 30 | 0 | 0 |
 
 - Two `--store` commands failed at once during a total store outage: the first read, of `cluster`, gets five attempts and
   ignores `--timeout`.
 - Two block reads reported `CORRUPT_DATA` for intact objects, while 3% of reads were damaged and one node had no store.
   The last of five failed attempts decided the error, so one damaged reply after four lost requests suffices.
   `fleet` counted four failed reads of its own in that run, without their errors.
-- A run on five machines recorded nothing: the nodes were started without TLS or `--insecure`, and refused to listen.
-  It has not been repeated.
+  The last fix reports corruption only if every attempt read damaged bytes.
+- The run on five machines had `fleet` at 5,000 commits/s, and a power loss, a pause, a partition and a kill of nodes.
+  A first attempt recorded nothing: the nodes were started without TLS or `--insecure`, and refused to listen.
 
 ## The S3 adapter
 
