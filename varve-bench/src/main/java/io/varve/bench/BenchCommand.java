@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             PeakWorkload.class,
             FailoverWorkload.class,
             ImportWorkload.class,
+            IsolationWorkload.class,
             ReadWorkload.class,
             AgedWorkload.class,
             IndexWorkload.class,

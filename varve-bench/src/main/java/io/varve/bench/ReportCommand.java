@@ -5,6 +5,7 @@ import io.varve.bench.run.BenchOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParentCommand;
@@ -23,6 +24,12 @@ abstract class ReportCommand implements Callable<Integer> {
 
     final PrintWriter getProgressWriter() {
         return command.commandLine().getErr();
+    }
+
+    /** Returns whether the command line has the option {@code name}, before or after the workload. */
+    final boolean hasOption(String name) {
+        return Stream.of(command, command.parent())
+                .anyMatch(spec -> spec.commandLine().getParseResult().hasMatchedOption(name));
     }
 
     @Override

@@ -48,8 +48,8 @@ public final class ClientDriver implements Driver {
                         .map(client::getDatabase)
                         .toArray(Database[]::new))
                 .toArray(Database[][]::new);
-        firstConditionalIndex =
-                spec.traffic().expectsVersions() ? new DatabaseDistribution(count).getFirstQuietIndex() : count;
+        int firstQuietIndex = count == 1 ? 0 : new DatabaseDistribution(count).getFirstQuietIndex();
+        firstConditionalIndex = spec.traffic().expectsVersions() ? firstQuietIndex : count;
         knownVersions = new AtomicLongArray(count);
         removableBlockIds = new AtomicLongArray(count);
     }

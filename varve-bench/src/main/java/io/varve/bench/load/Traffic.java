@@ -7,7 +7,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  *
  * @param keyedShare the share of commits that carry a random idempotency key
  * @param replacingShare the share of commits that also remove an earlier block
- * @param expectsVersions whether commits to quiet databases carry an expected version
+ * @param expectsVersions whether commits to quiet databases, or to the only one, carry an expected version
  */
 public record Traffic(
         double commitsPerSecond,

@@ -171,6 +171,11 @@ public final class BenchOptions {
         return endpoints != null;
     }
 
+    /** Sets the shard count of the benchmark's own cluster. */
+    public void setShardCount(int shardCount) {
+        cluster.shardCount = shardCount;
+    }
+
     /** Fixes the heap size of the benchmark's own nodes. {@code --node-jvm-option} overrides it. */
     public void setNodeHeapMib(int heapMib) {
         cluster.nodeJvmOptions.addAll(0, List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));

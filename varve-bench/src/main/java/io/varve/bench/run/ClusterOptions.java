@@ -31,7 +31,11 @@ final class ClusterOptions {
     @Option(names = "--nodes", scope = INHERIT, paramLabel = "N", description = "Number of nodes. Default: 3.")
     int nodeCount = 3;
 
-    @Option(names = "--shards", scope = INHERIT, paramLabel = "N", description = "Number of shards. Default: 32.")
+    @Option(
+            names = "--shards",
+            scope = INHERIT,
+            paramLabel = "N",
+            description = "Number of shards. Default: 32, 1 for isolation.")
     int shardCount = 32;
 
     @Option(
