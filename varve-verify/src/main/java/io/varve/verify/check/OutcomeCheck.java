@@ -16,6 +16,7 @@ import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.ClientCall.CommitEdits;
 import io.varve.verify.history.ClientCall.LookUp;
 import io.varve.verify.history.RecordedCall;
+import java.util.List;
 
 /** Checks that every reported outcome of a write agrees with what the write did (P3). */
 final class OutcomeCheck {
@@ -102,13 +103,27 @@ final class OutcomeCheck {
         }
     }
 
+    /** Preconditions are not part of a commit's content (R10). */
+    private static List<ClientCall.TableEdit> getContent(CommitEdits commit) {
+        return commit.edits().stream()
+                .map(edit -> new ClientCall.TableEdit(
+                        edit.table(),
+                        edit.addedHashes(),
+                        edit.removedBlockIds(),
+                        edit.truncate(),
+                        edit.drop(),
+                        null,
+                        edit.metadata()))
+                .toList();
+    }
+
     private void checkReplayedContent(RecordedCall call, CommitEdits commit) {
         Receipt receipt = call.findReceipt();
         ObservedVersion version = receipt == null ? null : log.versions.get(receipt.version());
         if (version == null || version.writer == null || !(version.writer.write instanceof CommitEdits committed)) {
             return;
         }
-        boolean isSameContent = committed.edits().equals(commit.edits());
+        boolean isSameContent = getContent(committed).equals(getContent(commit));
         if (call.result() instanceof Receipt) {
             if (!isSameContent) {
                 context.reportViolation(WRONG_IDENTITY, "A replay returned a commit with other content", call, version);

@@ -18,6 +18,7 @@ enum Action {
     SHARED_REQUEST(RetryActions::sendSharedRequest),
     RESEND(RetryActions::resendRequest),
     IMPORT(ImportActions::runImport),
+    STAGED_REWRITE(ImportActions::rewriteBlocks),
     LEASE_RACE(ImportActions::raceWithExpiry),
     TAKE_OVER(ImportActions::takeOverImport),
     TAG(HistoryActions::tagVersion),

@@ -80,7 +80,7 @@ final class CommitPlan {
     }
 
     /** Copies the removed blocks and the metadata arguments of {@code edit}. */
-    private static void copyRewrite(TableEdit edit, CommitBuilder builder) {
+    static void copyRewrite(TableEdit edit, CommitBuilder builder) {
         edit.removedBlockIds().forEach(blockId -> builder.removeBlock(edit.table(), blockId));
         if (edit.expectedMetadata() != null) {
             builder.expectTableMetadata(edit.table(), edit.expectedMetadata().getBytes(StandardCharsets.UTF_8));

@@ -32,6 +32,26 @@ final class ImportActions {
         });
     }
 
+    /** Replaces blocks by staged blocks, as a large delete or compaction does, and aborts if the commit fails. */
+    static CompletableFuture<?> rewriteBlocks(Tenant tenant) {
+        return CommitActions.runOnListedTable(
+                tenant,
+                listing -> continueIfPresent(
+                        StagedImport.beginImport(
+                                tenant,
+                                tenant.worker.options.lease().plusMillis(tenant.random.nextInt(VARIANT_COUNT)),
+                                ""),
+                        owner -> releaseAfter(
+                                owner,
+                                owner.stageBlocks(StagedImport.BLOCKS_PER_TABLE
+                                                * (CommitPlan.TABLES.indexOf(listing.table()) + 1))
+                                        .thenCompose(unused -> owner.commitRewrite(
+                                                listing, CommitActions.selectRemovedBlocks(tenant, listing)))
+                                        .thenCompose(result -> result.isPresent()
+                                                ? CompletableFuture.allOf()
+                                                : CompletableFuture.allOf(owner.abortImport())))));
+    }
+
     /** Holds a transaction for up to three leases, with or without renewals, and then tries to commit it. */
     static CompletableFuture<?> raceWithExpiry(Tenant tenant) {
         return beginAndStage(tenant, owner -> {

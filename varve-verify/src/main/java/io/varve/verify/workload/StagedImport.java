@@ -12,6 +12,7 @@ import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.ClientCall.TransactionCall;
 import io.varve.verify.history.ClientCall.TransactionStep;
 import io.varve.verify.history.ContentDigest;
+import io.varve.verify.history.RecordingReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * list, so a worker that resumes a dead owner's transaction knows what the commit must contain.
  */
 final class StagedImport {
+    static final int BLOCKS_PER_TABLE = 2;
+
     final Tenant tenant;
     final Duration lease;
     private final Transaction transaction;
@@ -132,17 +135,45 @@ final class StagedImport {
 
     /** Commits the staged blocks, with a precondition if {@code expectedVersion} is not null. */
     CompletableFuture<Optional<CommitResult>> commitImport(@Nullable Long expectedVersion) {
+        return commitEdits(listStagedEdits(), expectedVersion);
+    }
+
+    /** Commits the staged blocks, and removes {@code removedBlockIds} from the listed table, which must have staged blocks. */
+    CompletableFuture<Optional<CommitResult>> commitRewrite(
+            RecordingReader.TableListing listing, List<Long> removedBlockIds) {
+        return commitEdits(
+                listStagedEdits().stream()
+                        .map(edit -> edit.table().equals(listing.table())
+                                ? new ClientCall.TableEdit(
+                                        edit.table(),
+                                        edit.addedHashes(),
+                                        removedBlockIds,
+                                        false,
+                                        false,
+                                        listing.metadata(),
+                                        null)
+                                : edit)
+                        .toList(),
+                null);
+    }
+
+    private List<ClientCall.TableEdit> listStagedEdits() {
         Map<String, List<Long>> hashesByTable = new LinkedHashMap<>();
         for (int index = 0; index < blockCount; index++) {
             hashesByTable
                     .computeIfAbsent(getTable(index), table -> new ArrayList<>())
                     .add(ContentDigest.hashContent(generateBlock(index)));
         }
-        List<ClientCall.TableEdit> edits = hashesByTable.entrySet().stream()
+        return hashesByTable.entrySet().stream()
                 .map(entry -> new ClientCall.TableEdit(entry.getKey(), entry.getValue(), List.of(), false, false))
                 .toList();
+    }
+
+    private CompletableFuture<Optional<CommitResult>> commitEdits(
+            List<ClientCall.TableEdit> edits, @Nullable Long expectedVersion) {
         String label = tenant.worker.generateLabel();
         CommitBuilder builder = transaction.newCommit().message(label);
+        edits.forEach(edit -> CommitPlan.copyRewrite(edit, builder));
         ClientCall.Precondition precondition = null;
         if (expectedVersion != null) {
             builder.expectVersion(expectedVersion);
@@ -182,7 +213,7 @@ final class StagedImport {
     }
 
     private static String getTable(int blockIndex) {
-        return CommitPlan.TABLES.get(blockIndex / 2 % CommitPlan.TABLES.size());
+        return CommitPlan.TABLES.get(blockIndex / BLOCKS_PER_TABLE % CommitPlan.TABLES.size());
     }
 
     private byte[] generateBlock(int blockIndex) {
