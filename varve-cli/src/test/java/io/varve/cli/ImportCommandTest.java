@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,6 +148,21 @@ class ImportCommandTest extends TableCommandTestBase {
 
         assertThat(exported.replace("x,y\n", "")).isEqualTo("\"a\",\"b\"\n,\n\"\",\"\"\n,\n");
         assertThat(queryRows("FROM u OFFSET " + leadingRowCount)).isEqualTo("[[null,null],['',''],[null,null]]");
+    }
+
+    @Test
+    void readsGzipByExtensionAndNamesItOtherwise() throws IOException {
+        Path compressed = writeFile("t.csv.gz", "");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+            output.write("a\n1\n".getBytes(StandardCharsets.UTF_8));
+        }
+        Path misnamed = Files.copy(compressed, compressed.resolveSibling("t.csv"));
+
+        assertThat(runJson("import", database, "t", misnamed).assertExitCode(1).stderr())
+                .contains("gzip-compressed");
+        runJson("import", database, "t", compressed).assertExitCode(0);
+
+        assertThat(queryRows("FROM t")).isEqualTo("[[1]]");
     }
 
     @Test

@@ -34,6 +34,7 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
                 name);
         try {
             Path path = prepareFile(session, name, format.isBinary() ? UTF_8 : options.encoding);
+            checkUncompressed(path);
             SourceFile source = switch (format) {
                 case CSV -> new CsvFile(path, options);
                 case JSON, JSONL -> new JsonFile(path, session.createTemporaryPath());
@@ -72,6 +73,15 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
         return source.getColumns().stream()
                 .filter(column -> column.name().equalsIgnoreCase(columnName))
                 .findFirst();
+    }
+
+    private static void checkUncompressed(Path path) throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            if ((input.read() | (input.read() << Byte.SIZE)) == GZIPInputStream.GZIP_MAGIC) {
+                throw new TableException(
+                        "the input is gzip-compressed; decompress it, or pass a file name that ends in .gz");
+            }
+        }
     }
 
     /** Returns a regular, uncompressed file in UTF-8, because an import reads its input more than once. */
