@@ -1,8 +1,13 @@
 package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.varve.client.CommitBuilder;
+import io.varve.client.Database;
+import io.varve.client.RejectedException;
+import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -146,9 +151,47 @@ class SqlCommandTest extends TableCommandTestBase {
     }
 
     @Test
+    void refusesBlockApiWritesThatIgnoreTheSchema() {
+        try (VarveClient client = connectClient()) {
+            Database target = client.getDatabase(database);
+            long version = target.getSnapshot().getVersion();
+            assertRawWritesRefused(target);
+            target.newCommit().truncateTable("t").commit();
+            assertRawWritesRefused(target);
+
+            target.newCommit().dropTable("t").commit();
+            target.newCommit().addBlock("t", new byte[1]).commit();
+            target.newCommit().addBlock("t", new byte[1]).commit();
+
+            target.newRestore(version).commit();
+            assertRawWritesRefused(target);
+        }
+
+        assertThat(queryRows("SELECT sum(id) FROM t")).isEqualTo("[[15]]");
+    }
+
+    private static void assertRawWritesRefused(Database target) {
+        try (Transaction transaction = target.beginTransaction()) {
+            transaction.stageBlock("t", new byte[1]);
+            for (CommitBuilder commit : List.of(
+                    target.newCommit().addBlock("t", new byte[1]),
+                    target.newCommit().setTableMetadata("t", new byte[1]),
+                    transaction.newCommit())) {
+                assertThatThrownBy(commit::commit)
+                        .isInstanceOf(RejectedException.class)
+                        .hasMessageContaining("has a schema");
+            }
+        }
+    }
+
+    @Test
     void reportsCauseOfFailedScan() {
         try (VarveClient client = connectClient()) {
-            client.getDatabase(database).newCommit().addBlock("t", new byte[1]).commit();
+            Database target = client.getDatabase(database);
+            target.newCommit()
+                    .expectTableMetadata("t", target.getSnapshot().getTable("t").getMetadata())
+                    .addBlock("t", new byte[1])
+                    .commit();
         }
 
         assertThat(runJson("sql", database, "SELECT sum(id) FROM t")

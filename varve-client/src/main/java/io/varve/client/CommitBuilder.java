@@ -58,9 +58,18 @@ public final class CommitBuilder {
         return this;
     }
 
-    /** Replaces the opaque metadata of {@code table}, such as a schema. */
+    /** Replaces the opaque metadata of {@code table}. */
     public CommitBuilder setTableMetadata(String table, byte[] metadata) {
-        getChange(table).setMetadata(ByteString.copyFrom(metadata));
+        getChange(table).setMetadata(ByteString.copyFrom(metadata)).clearMetadataRequired();
+        return this;
+    }
+
+    /**
+     * Like {@link #setTableMetadata}, for metadata that defines the format of the blocks. A later commit that adds
+     * blocks to {@code table} or replaces its metadata is refused without {@link #expectTableMetadata}.
+     */
+    public CommitBuilder setRequiredTableMetadata(String table, byte[] metadata) {
+        setTableMetadata(table, metadata).getChange(table).setMetadataRequired(true);
         return this;
     }
 
@@ -147,7 +156,6 @@ public final class CommitBuilder {
 
     private CommitBuilder addCompressedBlock(String table, NewBlock.Builder block) {
         getChange(table).addAddedBlocks(block);
-
         return this;
     }
 

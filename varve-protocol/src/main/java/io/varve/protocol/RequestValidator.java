@@ -152,6 +152,10 @@ public final class RequestValidator {
         validateName("Table name", table);
         checkLimit("Table metadata size in bytes", change.getMetadata().size(), Limits.MAX_TABLE_METADATA_BYTES);
         checkArgument(
+                change.hasMetadata() || !change.getMetadataRequired(),
+                "Table '%s' has metadata_required without metadata",
+                table);
+        checkArgument(
                 !change.getDrop()
                         || (change.getAddedBlocksCount() == 0 && !change.hasMetadata() && !change.getTruncate()),
                 "Table '%s' is both dropped and changed",

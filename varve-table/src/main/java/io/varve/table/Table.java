@@ -30,12 +30,11 @@ public final class Table {
         }
         return options.sendCommit(database.newCommit()
                 .expectTablesUnchanged(snapshot.getVersion(), name)
-                .setTableMetadata(name, schema.toMetadata()));
+                .setRequiredTableMetadata(name, schema.toMetadata()));
     }
 
     /** Removes the table, typed or not. Earlier versions keep it. */
     public CommitResult drop(WriteOptions options) {
-
         return options.sendCommit(database.newCommit().dropTable(name));
     }
 
@@ -46,7 +45,7 @@ public final class Table {
         columns.add(column);
         return options.sendCommit(database.newCommit()
                 .expectTableMetadata(name, base.getMetadata())
-                .setTableMetadata(name, new TableSchema(columns).toMetadata()));
+                .setRequiredTableMetadata(name, new TableSchema(columns).toMetadata()));
     }
 
     /**

@@ -129,7 +129,7 @@ public final class TableAppender implements AutoCloseable {
         CommitBuilder commit = transaction == null ? database.newCommit() : transaction.newCommit();
         commit.expectTableMetadata(table, base == null ? new byte[0] : base.getMetadata());
         if (createsTable) {
-            commit.setTableMetadata(table, schema.toMetadata());
+            commit.setRequiredTableMetadata(table, schema.toMetadata());
         }
         if (onlyBlock != null) {
             commit.addBlock(table, onlyBlock.content, onlyBlock.metadata);

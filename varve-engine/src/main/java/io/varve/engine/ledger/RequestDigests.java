@@ -35,6 +35,9 @@ public final class RequestDigests {
             putContent(stream, change);
             stream.putBoolean(change.hasExpectedMetadata())
                     .putByteArray(change.getExpectedMetadata().toByteArray());
+            if (change.getMetadataRequired()) {
+                stream.putBoolean(true);
+            }
             change.getAddedBlocksList()
                     .forEach(block -> stream.putByteArray(block.getMetadata().toByteArray()));
         }

@@ -104,12 +104,7 @@ public final class Committer {
                     FailureCode.TABLE_NOT_FOUND, "Database '" + name + "' has no table '" + change.getTable() + "'");
         }
         TableHead.Builder head = exists ? requireNonNull(stored).toBuilder() : TableHead.newBuilder();
-        if (change.hasExpectedMetadata()
-                && !hashMetadata(change.getExpectedMetadata()).equals(head.getMetadataHash())) {
-            throw newConflict(
-                    FailureCode.METADATA_CONFLICT,
-                    "table '" + change.getTable() + "' does not have the expected metadata");
-        }
+        checkMetadata(change, head);
         TableDelta delta = TableDelta.newBuilder()
                 .setTable(change.getTable())
                 .setFirstBlockId(nextBlockId)
@@ -119,7 +114,8 @@ public final class Committer {
                 .setTruncated(change.getTruncate())
                 .setDropped(change.getDrop())
                 .setMetadataChanged(change.hasMetadata()
-                        && !hashMetadata(change.getMetadata()).equals(head.getMetadataHash()))
+                        && (change.getMetadataRequired() != head.getMetadataRequired()
+                                || !hashMetadata(change.getMetadata()).equals(head.getMetadataHash())))
                 .build();
         if (change.getRemovedBlockIdsCount() > 0) {
             removeBlocks(change, tableKey, head.getFirstBlockId());
@@ -136,6 +132,22 @@ public final class Committer {
         return delta;
     }
 
+    private void checkMetadata(TableChange change, TableHead.Builder head) {
+        if (change.hasExpectedMetadata()) {
+            if (!hashMetadata(change.getExpectedMetadata()).equals(head.getMetadataHash())) {
+                throw newConflict(
+                        FailureCode.METADATA_CONFLICT,
+                        "table '" + change.getTable() + "' does not have the expected metadata");
+            }
+        } else if (head.getMetadataRequired()
+                && (change.hasMetadata() || change.getAddedBlocksCount() > 0 || change.getStagedBlockCount() > 0)) {
+            throw newConflict(
+                    FailureCode.METADATA_CONFLICT,
+                    "table '" + change.getTable()
+                            + "' has a schema or other required metadata, and the commit names no expected metadata");
+        }
+    }
+
     private void redefineTable(TableChange change, TableDelta delta, byte[] tableKey, TableHead.Builder head) {
         if (delta.getCreated() || delta.getTruncated() || delta.getDropped()) {
             head.setFirstBlockId(nextBlockId);
@@ -145,6 +157,8 @@ public final class Committer {
             metadata = requireNonNull(Tables.DEFINITIONS.get(
                             view, Tables.encodeDefinitionKey(tableKey, head.getDefinitionVersion())))
                     .getMetadata();
+        } else {
+            head.setMetadataRequired(change.getMetadataRequired());
         }
         head.setDefinitionVersion(version)
                 .setMetadataHash(hashMetadata(metadata))
@@ -153,6 +167,7 @@ public final class Committer {
                 .setVersion(version)
                 .setFirstBlockId(head.getFirstBlockId())
                 .setMetadata(metadata)
+                .setMetadataRequired(head.getMetadataRequired())
                 .setDropped(delta.getDropped())
                 .build();
         Tables.DEFINITIONS.put(decision.getBatch(), Tables.encodeDefinitionKey(tableKey, version), definition);

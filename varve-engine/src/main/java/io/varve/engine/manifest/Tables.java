@@ -92,6 +92,7 @@ public final class Tables {
                         .setDefinitionVersion(definition.getVersion())
                         .setFirstBlockId(definition.getFirstBlockId())
                         .setMetadataHash(hashMetadata(definition.getMetadata()))
+                        .setMetadataRequired(definition.getMetadataRequired())
                         .build();
     }
 
