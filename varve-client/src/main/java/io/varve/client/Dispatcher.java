@@ -39,6 +39,7 @@ final class Dispatcher {
     private final Poller poller;
     private final Router router;
     private final RetryPolicy retryPolicy;
+    private final ResendBudget resendBudget = new ResendBudget();
     private final StagingBudget stagingBudget;
     private final LogPositionFetcher logPositionFetcher;
     private final ClientCounters.Recorder counters = new ClientCounters.Recorder();
@@ -181,6 +182,10 @@ final class Dispatcher {
 
     Environment getEnvironment() {
         return environment;
+    }
+
+    ResendBudget getResendBudget() {
+        return resendBudget;
     }
 
     StagingBudget getStagingBudget() {

@@ -27,13 +27,13 @@ final class RetryLoop implements Poller.Task {
     /** The time for which a replayed result waits for the original, which a pending attempt may be about to get. */
     private static final long REPLAY_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final long MIN_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final int MAX_INTERNAL_FAILURES = 5;
 
     private final Dispatcher dispatcher;
     private final Router router;
     private final RetryPolicy policy;
     private final Request request;
+    private final long blockBytes;
     private final long deadlineNanos;
     private final CompletableFuture<Response> response = new CompletableFuture<>();
 
@@ -56,6 +56,7 @@ final class RetryLoop implements Poller.Task {
         this.policy = policy;
         this.request = request;
         this.deadlineNanos = deadlineNanos;
+        blockBytes = Requests.countBlockBytes(request);
         stallNanos = FIRST_STALL_NANOS + STALL_NANOS_PER_BYTE * request.getSerializedSize();
     }
 
@@ -70,7 +71,7 @@ final class RetryLoop implements Poller.Task {
 
     void start() {
         dispatcher.getPoller().addTask(this);
-        sendAttempt(router.selectNode(request, null));
+        sendAttempt(newAttempt(router.selectNode(request, null), false));
     }
 
     @Override
@@ -82,6 +83,7 @@ final class RetryLoop implements Poller.Task {
         Response finalResponse;
         synchronized (this) {
             isFinished = true;
+            cancelLatestAttempt();
             finalResponse = replayedResult != null && result.hasFailure() ? replayedResult : result;
         }
         response.complete(finalResponse);
@@ -98,59 +100,100 @@ final class RetryLoop implements Poller.Task {
             finish(describeTimeout());
             return false;
         }
-        Router.Selection selection = selectResend(nowNanos);
-        if (selection != null) {
+        Attempt resend = selectResend(nowNanos);
+        if (resend != null) {
             dispatcher.recordResend();
-            sendAttempt(selection);
+            sendAttempt(resend);
         }
         return true;
     }
 
-    private synchronized Router.@Nullable Selection selectResend(long nowNanos) {
+    private synchronized @Nullable Attempt selectResend(long nowNanos) {
         Attempt attempt = latestAttempt;
         if (attempt == null || replayedResult != null) {
             return null;
         }
-        NodeState node = attempt.selection.node();
-        long leaderChangeAgeNanos = router.getLeaderChangeAge(attempt.selection);
-        if (attempt.hasFailed) {
-            router.refreshRoute(attempt.selection, Math.max(MIN_REFRESH_NANOS, backoffNanos / 8));
-            if (leaderChangeAgeNanos >= 0 && !attempt.isOverloaded) {
-                return router.selectNode(request, null);
-            }
-            // Another node would only forward the request to the same overloaded leader.
-            boolean retriesLeader = attempt.isOverloaded && node == attempt.selection.leader();
-            return nowNanos >= attempt.retryNanos ? router.selectNode(request, retriesLeader ? null : node) : null;
-        }
-        router.checkLiveness(attempt.selection, attempt.startNanos);
-        if (node.isSuspected()) {
-            Router.Selection alternative = router.selectNode(request, node);
-            if (!alternative.node().isSuspected()
-                    && (Requests.countBlockBytes(request) == 0
-                            || policy.tryAcquireSpeculation(request.getSerializedSize()))) {
-                return alternative;
-            }
-        }
-        long ageNanos = nowNanos - attempt.startNanos;
-        if (ageNanos >= stallNanos && (ageNanos >= UNBUDGETED_STALL_FACTOR * stallNanos || policy.tryAcquireRetry())) {
-            stallNanos *= 2;
-            return router.selectNode(request, node);
-        }
-        return leaderChangeAgeNanos >= LEADER_CHANGE_GRACE_NANOS ? router.selectNode(request, null) : null;
+        return attempt.hasFailed ? replaceFailedAttempt(attempt, nowNanos) : replacePendingAttempt(attempt, nowNanos);
     }
 
-    private void sendAttempt(Router.Selection selection) {
-        Attempt attempt = new Attempt(selection, dispatcher.getPoller().getTimeNanos());
+    private @Nullable Attempt replaceFailedAttempt(Attempt attempt, long nowNanos) {
+        NodeState node = attempt.selection.node();
+        router.refreshRoute(attempt.selection, Math.max(Router.MIN_REFRESH_NANOS, backoffNanos / 8));
+        if (router.getLeaderChangeAge(attempt.selection) >= 0 && !attempt.isOverloaded) {
+            return newAttempt(router.selectNode(request, null), false);
+        }
+        if (nowNanos < attempt.retryNanos) {
+            return null;
+        }
+        if (attempt.isOverloaded) {
+            // Another node would only forward the request to the same overloaded leader.
+            return newAttempt(router.selectNode(request, node == attempt.selection.leader() ? null : node), false);
+        }
+        Router.Selection selection = router.selectNode(request, node);
+        return attempt.isUnsent ? newAttempt(selection, attempt.isCharged) : tryChargeAttempt(selection, nowNanos);
+    }
+
+    private @Nullable Attempt replacePendingAttempt(Attempt attempt, long nowNanos) {
+        NodeState node = attempt.selection.node();
+        NodeState leader = attempt.selection.leader();
+        router.checkLiveness(attempt.selection, attempt.startNanos);
+        long leaderChangeAgeNanos = router.getLeaderChangeAge(attempt.selection);
+        if (node.isSuspected()) {
+            if (leaderChangeAgeNanos >= 0) {
+                return newAttempt(router.selectNode(request, null), false);
+            }
+            if (node == leader && router.waitsForLeader(request, node)) {
+                return null;
+            }
+            Router.Selection alternative = router.selectNode(request, node);
+            if (!alternative.node().isSuspected()) {
+                return tryChargeAttempt(alternative, nowNanos);
+            }
+        }
+        if (leader != null && leaderChangeAgeNanos >= LEADER_CHANGE_GRACE_NANOS) {
+return tryChargeAttempt(router.selectNode(request, null), nowNanos);
+}
+        // A request that is not much older than those that the node is answering is only queued.
+        long excessNanos = nowNanos - attempt.startNanos - 2 * node.getTransferLatencyNanos();
+        if (excessNanos < stallNanos
+                || (blockBytes == 0 && excessNanos < UNBUDGETED_STALL_FACTOR * stallNanos && !policy.tryAcquireRetry())) {
+            return null;
+        }
+        Attempt resend = tryChargeAttempt(router.selectNode(request, node), nowNanos);
+        stallNanos *= resend == null ? 1 : 2;
+        return resend;
+    }
+
+    /** Returns null while the {@link ResendBudget} does not cover the request's blocks. */
+    private @Nullable Attempt tryChargeAttempt(Router.Selection selection, long nowNanos) {
+        return blockBytes == 0 || dispatcher.getResendBudget().tryAcquire(blockBytes, nowNanos)
+                ? newAttempt(selection, true)
+                : null;
+    }
+
+    private Attempt newAttempt(Router.Selection selection, boolean isCharged) {
+        return new Attempt(selection, dispatcher.getPoller().getTimeNanos(), isCharged);
+    }
+
+    private void sendAttempt(Attempt attempt) {
         synchronized (this) {
             if (isFinished) {
                 return;
             }
+            cancelLatestAttempt();
             latestAttempt = attempt;
             attemptCount++;
             pendingCount++;
         }
-        router.send(selection, request, deadlineNanos - attempt.startNanos)
-                .thenAccept(result -> handleResponse(attempt, result));
+        attempt.call = router.send(
+                attempt.selection, request, deadlineNanos - attempt.startNanos, result -> handleResponse(attempt, result));
+    }
+
+    private void cancelLatestAttempt() {
+        CompletableFuture<Response> call = latestAttempt == null ? null : latestAttempt.call;
+        if (call != null && !call.isDone()) {
+            router.cancelIfUnsent(call);
+        }
     }
 
     private void handleResponse(Attempt attempt, Response result) {
@@ -168,7 +211,13 @@ final class RetryLoop implements Poller.Task {
         if (result.hasFailure()) {
             return !scheduleRetry(attempt, result.getFailure());
         }
-        policy.recordSuccess(request.getSerializedSize());
+        policy.recordSuccess();
+        if (blockBytes > 0) {
+            attempt.selection.node().recordTransferLatency(nowNanos - attempt.startNanos);
+            if (!isFinished && replayedResult == null) {
+                dispatcher.getResendBudget().recordSuccess(blockBytes, attempt.isCharged);
+            }
+        }
         if (result.getReplayed() && replayedResult == null) {
             replayedResult = result;
             replayDeadlineNanos = nowNanos + REPLAY_GRACE_NANOS;
@@ -198,6 +247,7 @@ final class RetryLoop implements Poller.Task {
             lastFailure = failure;
             backoffNanos = policy.increaseBackoff(backoffNanos);
             attempt.hasFailed = true;
+            attempt.isUnsent = failure.getCode() == FailureCode.UNREACHABLE && attempt.selection.node().isSuspected();
             attempt.isOverloaded = failure.getCode() == FailureCode.OVERLOADED;
             attempt.retryNanos = dispatcher.getPoller().getTimeNanos() + policy.computeDelay(backoffNanos, failure);
         }
@@ -215,11 +265,15 @@ final class RetryLoop implements Poller.Task {
     private static final class Attempt {
         final Router.Selection selection;
         final long startNanos;
+        final boolean isCharged;
+        volatile @Nullable CompletableFuture<Response> call;
         boolean hasFailed;
+        boolean isUnsent;
         boolean isOverloaded;
         long retryNanos;
 
-        Attempt(Router.Selection selection, long startNanos) {
+        Attempt(Router.Selection selection, long startNanos, boolean isCharged) {
+            this.isCharged = isCharged;
             this.selection = selection;
             this.startNanos = startNanos;
         }

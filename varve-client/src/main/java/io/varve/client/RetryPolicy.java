@@ -16,10 +16,8 @@ final class RetryPolicy {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_UNBUDGETED_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);
-    private static final int MAX_SPECULATION_BYTES = 16 << 20;
 
     private final Environment environment;
-    private final AtomicInteger speculationBytes = new AtomicInteger(MAX_SPECULATION_BYTES);
     private final AtomicInteger tokens = new AtomicInteger(MAX_TOKENS);
 
     RetryPolicy(Environment environment) {
@@ -41,15 +39,7 @@ final class RetryPolicy {
         };
     }
 
-    /** A saturated link looks like a silent node, and re-sending every pending block would saturate it further. */
-    boolean tryAcquireSpeculation(int requestBytes) {
-        return speculationBytes.getAndUpdate(count -> count > 0 ? count - requestBytes : count) > 0;
-    }
-
-    void recordSuccess(int requestBytes) {
-        if (speculationBytes.get() < MAX_SPECULATION_BYTES) {
-            speculationBytes.addAndGet(requestBytes / RETRY_COST);
-        }
+    void recordSuccess() {
         if (tokens.get() < MAX_TOKENS) {
             tokens.incrementAndGet();
         }

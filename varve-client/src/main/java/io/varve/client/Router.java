@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import java.util.function.Consumer;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
@@ -19,13 +20,16 @@ final class Router {
     /**
      * The destination of one attempt.
      *
-     * @param leader the shard's known leader at the time, or null if the request does not follow the leader
+     * @param shard {@link ShardMap#UNKNOWN_SHARD} if the request does not follow the leader
+     * @param leader the shard's known leader at the time
      */
     record Selection(NodeState node, int shard, @Nullable NodeState leader) {}
 
     /** The receiving node uploads the blocks of a larger request, so it need not be the leader. */
     private static final int MAX_LEADER_ROUTED_BYTES = 1 << 20;
 
+    static final long MIN_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int REFRESHES_PER_ATTEMPT_AGE = 32;
     private static final int PROBES_PER_ATTEMPT_AGE = 6;
     private static final long STANDBY_PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -61,12 +65,12 @@ final class Router {
 
     /** Prefers the leader, then the standby, then any node. {@code failedNode} got the previous, unsuccessful attempt. */
     Selection selectNode(Request request, @Nullable NodeState failedNode) {
-        int shard = shardMap.getShard(request);
         boolean isBulk = request.hasReadBlock() || request.getSerializedSize() > MAX_LEADER_ROUTED_BYTES;
-        ShardMap.Route route = isBulk ? ShardMap.Route.UNKNOWN : shardMap.getRoute(shard);
+        int shard = isBulk ? ShardMap.UNKNOWN_SHARD : shardMap.getShard(request);
+        ShardMap.Route route = shardMap.getRoute(shard);
         NodeState leader = route.leader();
         Requests.Kind kind = Requests.getKind(request);
-        if (leader != null && checkUsable(leader) && leader != failedNode) {
+        if (leader != null && (checkUsable(leader) || waitsForLeader(request, leader)) && leader != failedNode) {
             return new Selection(leader, shard, leader);
         }
         NodeState standby = route.standby();
@@ -75,13 +79,21 @@ final class Router {
                 ? standby
                 : selectNextNode(failedNode, leader);
         if (!isBulk && kind != Requests.Kind.NODE) {
-            probeNode(node);
+            probeNode(node, shard, NodeState.SILENCE_NANOS);
         }
         boolean usesFallback = readFallback != null
                 && kind == Requests.Kind.READ
                 && failedNode != fallbackNode
                 && (node.isSuspected() || node == failedNode || !prefersStandby);
         return new Selection(usesFallback ? fallbackNode : node, shard, leader);
+    }
+
+    /**
+     * Returns whether {@code request} stays with a suspected leader. If the leader is only busy, another node would forward
+     * the blocks to the same link and fill its own link too. If it has failed, the standby soon reports a new leader.
+     */
+    boolean waitsForLeader(Request request, NodeState leader) {
+        return !leader.isUnreachable(poller.getTimeNanos()) && Requests.countBlockBytes(request) > 0;
     }
 
     /** Returns the first usable node after {@code failedNode} in cyclic order. */
@@ -102,14 +114,14 @@ final class Router {
         ShardMap.Route route = shardMap.getRoute(selection.shard());
         NodeState leader = route.leader();
         boolean isReplaced =
-                selection.leader() != null && leader != null && leader != selection.leader() && !leader.isSuspected();
+                leader != null && leader != selection.leader() && !leader.isSuspected();
         return isReplaced ? poller.getTimeNanos() - route.changeNanos() : -1;
     }
 
-    /** Asks the standby, which is the first to know of a takeover, for the shard map. */
+    /** Asks the standby, which is the first to know of a takeover, for the shard's leader. */
     void refreshRoute(Selection selection, long intervalNanos) {
         NodeState standby = shardMap.getRoute(selection.shard()).standby();
-        probeNode(standby == null || standby.isSuspected() ? selection.node() : standby, intervalNanos);
+        probeNode(standby == null || standby.isSuspected() ? selection.node() : standby, selection.shard(), intervalNanos);
     }
 
     /** Sends the probes that an attempt, unanswered since {@code sendNanos}, justifies. */
@@ -118,41 +130,50 @@ final class Router {
         long ageNanos = nowNanos - sendNanos;
         long intervalNanos = Math.max(NodeState.SILENCE_NANOS, ageNanos / PROBES_PER_ATTEMPT_AGE);
         if (selection.node().detectSilence(sendNanos, nowNanos)) {
-            probeNode(selection.node(), intervalNanos);
+            probeNode(selection.node(), selection.shard(), intervalNanos);
         }
-        // A leader that is cut off from its peers answers probes and does not know that it was replaced.
         NodeState leader = selection.leader();
-        if (leader != null && (leader.isSuspected() || ageNanos >= STANDBY_PROBE_AGE_NANOS)) {
+        if (leader != null && leader.isSuspected()) {
+            refreshRoute(selection, Math.max(MIN_REFRESH_NANOS, ageNanos / REFRESHES_PER_ATTEMPT_AGE));
+        } else if (leader != null && ageNanos >= STANDBY_PROBE_AGE_NANOS) {
+            // A leader that is cut off from its peers answers probes and does not know that it was replaced.
             refreshRoute(selection, intervalNanos);
         }
     }
 
-    /** Sends one attempt. The future never fails. */
-    CompletableFuture<Response> send(Selection selection, Request request, long timeoutNanos) {
+    /** Sends one attempt, and passes its response to {@code handler}. The result is for {@link #cancelIfUnsent}. */
+    CompletableFuture<Response> send(Selection selection, Request request, long timeoutNanos, Consumer<Response> handler) {
         NodeState node = selection.node();
-        CompletableFuture<Response> future;
+        long sendNanos = poller.getTimeNanos();
+        CompletableFuture<Response> call;
         try {
-            future = readFallback != null && node == fallbackNode
+            call = readFallback != null && node == fallbackNode
                     ? readFallback.handle(request)
                     : transport.send(node.getAddress(), request, timeoutNanos);
         } catch (RuntimeException e) {
-            future = CompletableFuture.failedFuture(e);
+            call = CompletableFuture.failedFuture(e);
         }
-        return future.handle((response, error) -> {
+        call.whenComplete((response, error) -> {
             if (error != null || response.getResultCase() == Response.ResultCase.RESULT_NOT_SET) {
-                return Failures.newResponse(
+                handler.accept(Failures.newResponse(
                         FailureCode.INTERNAL,
                         "Request to " + node.getAddress() + " failed: "
-                                + (error == null ? "the response has no result" : error));
+                                + (error == null ? "the response has no result" : error)));
+                return;
             }
-            if (node != fallbackNode) {
-                observeResponse(selection, response);
+            if (node != fallbackNode && !(response.hasFailure() && response.equals(Transport.CANCELLED))) {
+                observeResponse(selection, response, sendNanos);
             }
-            return response;
+            handler.accept(response);
         });
+        return call;
     }
 
-    private void observeResponse(Selection selection, Response response) {
+    void cancelIfUnsent(CompletableFuture<Response> call) {
+        transport.cancelIfUnsent(call);
+    }
+
+    private void observeResponse(Selection selection, Response response, long sendNanos) {
         long nowNanos = poller.getTimeNanos();
         if (!response.getLeaderAddress().isEmpty()) {
             shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
@@ -163,7 +184,7 @@ final class Router {
         } else if (Failures.hasCode(response, FailureCode.TIMEOUT)) {
             return;
         }
-        selection.node().recordReply(nowNanos);
+        selection.node().recordReply(response.getCluster().getFiltered(), sendNanos, nowNanos);
         if (!hasConnected) {
             hasConnected = true;
         }
@@ -175,23 +196,21 @@ final class Router {
     /** Returns whether {@code node} is not suspected, and otherwise probes it so that it can recover. */
     private boolean checkUsable(NodeState node) {
         if (node.isSuspected()) {
-            probeNode(node);
+            probeNode(node, ShardMap.UNKNOWN_SHARD, NodeState.SILENCE_NANOS);
             return false;
         }
         return true;
     }
 
-    private void probeNode(NodeState node) {
-        probeNode(node, NodeState.SILENCE_NANOS);
-    }
-
-    /** Tests {@code node} and refreshes the shard map, at a limited rate. Nodes answer the probe from memory. */
-    private void probeNode(NodeState node, long minIntervalNanos) {
-        if (node != fallbackNode && node.tryStartProbe(poller.getTimeNanos(), minIntervalNanos)) {
+    /** Tests {@code node} and refreshes the route of {@code shard}, at a limited rate. Nodes answer from memory. */
+    private void probeNode(NodeState node, int shard, long minIntervalNanos) {
+        if (node != fallbackNode && node.tryStartProbe(shard, poller.getTimeNanos(), minIntervalNanos)) {
             // The caller may hold a lock.
-            eventLoop.execute(
-                    () -> send(new Selection(node, ShardMap.UNKNOWN_SHARD, null), STATUS_REQUEST, PROBE_TIMEOUT_NANOS)
-                            .thenRun(node::finishProbe));
+            eventLoop.execute(() -> send(
+                    new Selection(node, ShardMap.UNKNOWN_SHARD, null),
+                    shardMap.isRefreshDue(poller.getTimeNanos()) ? STATUS_REQUEST : Requests.newProbe(node.takeRequestedShards()),
+                    PROBE_TIMEOUT_NANOS,
+                    response -> node.finishProbe(response.hasCluster())));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import java.util.concurrent.TimeUnit;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.Request;
@@ -19,10 +20,12 @@ final class ShardMap {
     }
 
     static final int UNKNOWN_SHARD = -1;
+    private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final List<String> endpoints;
     private volatile List<NodeState> nodes;
     private volatile AtomicReferenceArray<Route> routes = new AtomicReferenceArray<>(0);
+    private volatile long nextRefreshNanos;
     private String clusterId = "";
 
     ShardMap(List<String> endpoints) {
@@ -47,6 +50,11 @@ final class ShardMap {
         return shard >= 0 && shard < current.length() ? current.get(shard) : Route.UNKNOWN;
     }
 
+    /** Returns whether the next probe should fetch all nodes and shards. */
+    boolean isRefreshDue(long nowNanos) {
+        return nowNanos >= nextRefreshNanos;
+    }
+
     synchronized void applyLeaderHint(int shard, String address, long nowNanos) {
         if (shard < 0 || shard >= routes.length()) {
             return;
@@ -60,6 +68,19 @@ final class ShardMap {
 
     synchronized void applyDescriptor(ClusterDescriptor cluster, long nowNanos) {
         boolean isSameCluster = cluster.getClusterId().equals(clusterId);
+        if (!cluster.getFiltered()) {
+            replaceRoutes(cluster, isSameCluster, nowNanos);
+        } else if (isSameCluster) {
+            for (ShardDescriptor reported : cluster.getShardsList()) {
+                routes.set(reported.getShard(), mergeRoute(getRoute(reported.getShard()), reported, nowNanos));
+            }
+        } else {
+            nextRefreshNanos = nowNanos;
+        }
+    }
+
+    private void replaceRoutes(ClusterDescriptor cluster, boolean isSameCluster, long nowNanos) {
+        nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
         clusterId = cluster.getClusterId();
         Set<@Nullable NodeState> usedNodes = new HashSet<>();
         cluster.getNodesList().forEach(node -> usedNodes.add(findOrAddNode(node.getAddress())));

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.protocol.Requests;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.VirtualEnvironment;
@@ -31,6 +32,7 @@ final class ScriptedCluster implements Transport {
 
     final VirtualEnvironment environment = new VirtualEnvironment(1);
     final List<Attempt> attempts = new ArrayList<>();
+    final List<CompletableFuture<Response>> cancelledCalls = new ArrayList<>();
     final Set<String> silentNodes = new HashSet<>();
     final Set<String> deadNodes = new HashSet<>();
     /** Nodes that keep reporting the first leader. */
@@ -40,7 +42,7 @@ final class ScriptedCluster implements Transport {
     private String leaderAddress = LEADER;
 
     ScriptedCluster() {
-        script(Request.OperationCase.GET_CLUSTER_STATUS, attempt -> reply(attempt, describeCluster(attempt.address())));
+        script(Request.OperationCase.GET_CLUSTER_STATUS, attempt -> reply(attempt, describeCluster(attempt)));
         respond(Request.OperationCase.GET_LOG_POSITION, newLogStatus(LOG_POSITION));
     }
 
@@ -114,6 +116,11 @@ final class ScriptedCluster implements Transport {
     }
 
     @Override
+    public void cancelIfUnsent(CompletableFuture<Response> call) {
+ cancelledCalls.add(call);
+ }
+
+    @Override
     public void close() {}
 
     static Response newFailure(FailureCode code) {
@@ -136,8 +143,8 @@ final class ScriptedCluster implements Transport {
                 .build();
     }
 
-    private Response describeCluster(String responder) {
-        boolean isFirstEpoch = isLeader(LEADER) || staleNodes.contains(responder);
+    private Response describeCluster(Attempt attempt) {
+        boolean isFirstEpoch = isLeader(LEADER) || staleNodes.contains(attempt.address());
         ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder().setClusterId("cluster");
         List.of(LOCAL, LEADER, STANDBY)
                 .forEach(address -> cluster.addNodesBuilder().setAddress(address));
@@ -145,6 +152,6 @@ final class ScriptedCluster implements Transport {
                 .setEpoch(isFirstEpoch ? 1 : 2)
                 .setLeaderAddress(isFirstEpoch ? LEADER : STANDBY)
                 .setStandbyAddress(isFirstEpoch ? STANDBY : LOCAL);
-        return Response.newBuilder().setCluster(cluster).build();
+        return Response.newBuilder().setCluster(Requests.filterStatus(cluster.build(), attempt.request().getGetClusterStatus())).build();
     }
 }

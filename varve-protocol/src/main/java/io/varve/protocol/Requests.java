@@ -1,5 +1,8 @@
 package io.varve.protocol;
 
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.GetClusterStatus;
+import io.varve.protocol.v1.ShardFilter;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -104,6 +107,29 @@ public final class Requests {
             }
         }
         return builder;
+    }
+
+    /** Returns a request that a node answers from memory, with the leaders of {@code shards}. */
+    public static Request newProbe(Iterable<Integer> shards) {
+        return Request.newBuilder()
+                .setGetClusterStatus(GetClusterStatus.newBuilder().setFilter(ShardFilter.newBuilder().addAllShards(shards)))
+                .build();
+    }
+
+    /** Returns the part of {@code cluster} that {@code request} selects. */
+    public static ClusterDescriptor filterStatus(ClusterDescriptor cluster, GetClusterStatus request) {
+        if (!request.hasFilter()) {
+            return cluster;
+        }
+        ClusterDescriptor.Builder result = ClusterDescriptor.newBuilder()
+                .setClusterId(cluster.getClusterId())
+                .setResponderId(cluster.getResponderId())
+                .setFiltered(true);
+        request.getFilter().getShardsList().stream()
+                .filter(shard -> shard >= 0 && shard < cluster.getShardsCount())
+                .distinct()
+                .forEach(shard -> result.addShards(cluster.getShards(shard)));
+        return result.build();
     }
 
     /** Returns how long a node may hold {@code request} while it has nothing to return. */

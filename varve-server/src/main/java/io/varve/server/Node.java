@@ -151,7 +151,7 @@ public final class Node implements RequestHandler {
             }
             if (request.hasGetClusterStatus()) {
                 return CompletableFuture.completedFuture(
-                        Response.newBuilder().setCluster(getStatus()).build());
+                        Response.newBuilder().setCluster(Requests.filterStatus(getStatus(), request.getGetClusterStatus())).build());
             }
             shard = Requests.getShard(request, shardCount);
         } catch (IllegalArgumentException e) {

@@ -1,5 +1,6 @@
 package io.varve.protocol.grpc;
 
+import io.varve.protocol.Transport;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.grpc.CallOptions;
@@ -132,8 +133,12 @@ final class Connection {
         long batchBytes = 0;
         PendingCall call;
         while (batchBytes < GrpcSettings.TARGET_BATCH_BYTES && (call = unsentCalls.poll()) != null) {
-            sentCalls.put(nextCallId, call);
-            batch.addCallIds(nextCallId++).addRequests(call.request);
+            if (call.isObsolete) {
+                call.complete(Transport.CANCELLED);
+            } else {
+                sentCalls.put(nextCallId, call);
+                batch.addCallIds(nextCallId++).addRequests(call.request);
+            }
             batchBytes += getQueuedSize(call);
         }
         unsentBytes.addAndGet(-batchBytes);

@@ -96,6 +96,13 @@ public final class GrpcTransport implements Transport {
         return call;
     }
 
+    @Override
+    public void cancelIfUnsent(CompletableFuture<Response> call) {
+        if (call instanceof PendingCall pendingCall) {
+            pendingCall.isObsolete = true;
+        }
+    }
+
     /** Fails pending requests and releases the connections and threads, without waiting for that. */
     @Override
     public synchronized void close() {

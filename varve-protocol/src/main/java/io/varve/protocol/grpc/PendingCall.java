@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 final class PendingCall extends CompletableFuture<Response> {
     final Request request;
     final long deadlineNanos;
+    volatile boolean isObsolete;
 
     PendingCall(Request request, long timeoutNanos) {
         this.request = request;

@@ -1,5 +1,7 @@
 package io.varve.server.routing;
 
+import java.util.List;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
@@ -21,9 +23,7 @@ final class LeaderCaller {
     private static final long STANDBY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final Request STATUS_REQUEST = Request.newBuilder()
-            .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
-            .build();
+    private static final Request PROBE = Requests.newProbe(List.of());
 
     private final Environment environment;
     private final EventLoop eventLoop;
@@ -72,7 +72,7 @@ final class LeaderCaller {
     /** Returns whether the node at {@code address} answers from memory. Concurrent calls share one request. */
     CompletableFuture<Boolean> probeLeader(String address) {
         CompletableFuture<Response> probe = pendingProbes.computeIfAbsent(
-                address, ignored -> transport.send(address, STATUS_REQUEST, HOLD_TIMEOUT_NANOS));
+                address, ignored -> transport.send(address, PROBE, HOLD_TIMEOUT_NANOS));
         return probe.handle((response, error) -> {
             pendingProbes.remove(address, probe);
             return error == null && response.hasCluster();
@@ -108,7 +108,9 @@ final class LeaderCaller {
                 () -> eventLoop.execute(() -> result.complete(Failures.newResponse(
                         FailureCode.LEADERSHIP_LOST,
                         "The leader of shard " + route.getIndex() + " was replaced before it answered"))));
-        transport.send(destination.address(), forwarded, FORWARD_TIMEOUT_NANOS).thenAccept(response -> {
+        CompletableFuture<Response> call = transport.send(destination.address(), forwarded, FORWARD_TIMEOUT_NANOS);
+ result.thenRun(() -> transport.cancelIfUnsent(call));
+ call.thenAccept(response -> {
             listener.cancel();
             result.complete(response);
         });

@@ -1,5 +1,6 @@
 package io.varve.server.rpc;
 
+import io.varve.protocol.Transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -121,6 +122,28 @@ class RpcTest {
         assertFailure(send(newRequest(2, 1)).join(), FailureCode.INTERNAL);
         held.complete(newEcho(newRequest(1, 1)));
         assertThat(other.join().getReceipt().getVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void cancelsOnlyUnsentRequests() throws InterruptedException {
+        holdResponses();
+        CompletableFuture<Response> sent = send(newRequest(1, 1));
+        CompletableFuture<Response> held = heldResponses.take();
+        transport.cancelIfUnsent(sent);
+        // The callback runs on the connection's thread, so no write can come between its two calls.
+        CompletableFuture<Response> unsent = sent.thenCompose(response -> {
+            CompletableFuture<Response> call = send(newRequest(2, 1));
+            transport.cancelIfUnsent(call);
+            return call;
+        });
+
+        held.complete(newEcho(newRequest(1, 1)));
+
+        assertThat(unsent.join()).isEqualTo(Transport.CANCELLED);
+        assertThat(sent.join()).isEqualTo(newEcho(newRequest(1, 1)));
+        send(newRequest(3, 1));
+        heldResponses.take();
+        assertThat(heldResponses).isEmpty();
     }
 
     @Test
