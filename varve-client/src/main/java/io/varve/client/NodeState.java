@@ -78,8 +78,10 @@ final class NodeState {
             return false;
         }
         synchronized (this) {
-            if (!isSuspected && isProbePending && nowNanos - probeStartNanos >= Math.max(SILENCE_NANOS, 2 * roundTripNanos)) {
- unreachableFromNanos = nowNanos + UNREACHABLE_DELAY_NANOS;
+            if (!isSuspected
+                    && isProbePending
+                    && nowNanos - probeStartNanos >= Math.max(SILENCE_NANOS, 2 * roundTripNanos)) {
+                unreachableFromNanos = nowNanos + UNREACHABLE_DELAY_NANOS;
                 isSuspected = true;
             }
         }

@@ -151,12 +151,14 @@ final class RetryLoop implements Poller.Task {
             }
         }
         if (leader != null && leaderChangeAgeNanos >= LEADER_CHANGE_GRACE_NANOS) {
-return tryChargeAttempt(router.selectNode(request, null), nowNanos);
-}
+            return tryChargeAttempt(router.selectNode(request, null), nowNanos);
+        }
         // A request that is not much older than those that the node is answering is only queued.
         long excessNanos = nowNanos - attempt.startNanos - 2 * node.getTransferLatencyNanos();
         if (excessNanos < stallNanos
-                || (blockBytes == 0 && excessNanos < UNBUDGETED_STALL_FACTOR * stallNanos && !policy.tryAcquireRetry())) {
+                || (blockBytes == 0
+                        && excessNanos < UNBUDGETED_STALL_FACTOR * stallNanos
+                        && !policy.tryAcquireRetry())) {
             return null;
         }
         Attempt resend = tryChargeAttempt(router.selectNode(request, node), nowNanos);
@@ -186,7 +188,10 @@ return tryChargeAttempt(router.selectNode(request, null), nowNanos);
             pendingCount++;
         }
         attempt.call = router.send(
-                attempt.selection, request, deadlineNanos - attempt.startNanos, result -> handleResponse(attempt, result));
+                attempt.selection,
+                request,
+                deadlineNanos - attempt.startNanos,
+                result -> handleResponse(attempt, result));
     }
 
     private void cancelLatestAttempt() {
@@ -247,7 +252,8 @@ return tryChargeAttempt(router.selectNode(request, null), nowNanos);
             lastFailure = failure;
             backoffNanos = policy.increaseBackoff(backoffNanos);
             attempt.hasFailed = true;
-            attempt.isUnsent = failure.getCode() == FailureCode.UNREACHABLE && attempt.selection.node().isSuspected();
+            attempt.isUnsent = failure.getCode() == FailureCode.UNREACHABLE
+                    && attempt.selection.node().isSuspected();
             attempt.isOverloaded = failure.getCode() == FailureCode.OVERLOADED;
             attempt.retryNanos = dispatcher.getPoller().getTimeNanos() + policy.computeDelay(backoffNanos, failure);
         }

@@ -1,6 +1,5 @@
 package io.varve.client;
 
-import java.util.function.Consumer;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
@@ -13,6 +12,7 @@ import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for each attempt, and learns leaders and node failures from responses and probes. */
@@ -113,15 +113,17 @@ final class Router {
     long getLeaderChangeAge(Selection selection) {
         ShardMap.Route route = shardMap.getRoute(selection.shard());
         NodeState leader = route.leader();
-        boolean isReplaced =
-                leader != null && leader != selection.leader() && !leader.isSuspected();
+        boolean isReplaced = leader != null && leader != selection.leader() && !leader.isSuspected();
         return isReplaced ? poller.getTimeNanos() - route.changeNanos() : -1;
     }
 
     /** Asks the standby, which is the first to know of a takeover, for the shard's leader. */
     void refreshRoute(Selection selection, long intervalNanos) {
         NodeState standby = shardMap.getRoute(selection.shard()).standby();
-        probeNode(standby == null || standby.isSuspected() ? selection.node() : standby, selection.shard(), intervalNanos);
+        probeNode(
+                standby == null || standby.isSuspected() ? selection.node() : standby,
+                selection.shard(),
+                intervalNanos);
     }
 
     /** Sends the probes that an attempt, unanswered since {@code sendNanos}, justifies. */
@@ -142,7 +144,8 @@ final class Router {
     }
 
     /** Sends one attempt, and passes its response to {@code handler}. The result is for {@link #cancelIfUnsent}. */
-    CompletableFuture<Response> send(Selection selection, Request request, long timeoutNanos, Consumer<Response> handler) {
+    CompletableFuture<Response> send(
+            Selection selection, Request request, long timeoutNanos, Consumer<Response> handler) {
         NodeState node = selection.node();
         long sendNanos = poller.getTimeNanos();
         CompletableFuture<Response> call;
@@ -208,7 +211,9 @@ final class Router {
             // The caller may hold a lock.
             eventLoop.execute(() -> send(
                     new Selection(node, ShardMap.UNKNOWN_SHARD, null),
-                    shardMap.isRefreshDue(poller.getTimeNanos()) ? STATUS_REQUEST : Requests.newProbe(node.takeRequestedShards()),
+                    shardMap.isRefreshDue(poller.getTimeNanos())
+                            ? STATUS_REQUEST
+                            : Requests.newProbe(node.takeRequestedShards()),
                     PROBE_TIMEOUT_NANOS,
                     response -> node.finishProbe(response.hasCluster())));
         }

@@ -1,6 +1,5 @@
 package io.varve.client;
 
-import java.util.concurrent.TimeUnit;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.Request;
@@ -8,6 +7,7 @@ import io.varve.protocol.v1.ShardDescriptor;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,25 +1,25 @@
 package io.varve.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.runtime.Futures;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.varve.protocol.Requests;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.varve.protocol.runtime.VirtualEnvironment;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.varve.client.ScriptedCluster.LEADER;
 import static io.varve.client.ScriptedCluster.STANDBY;
 import static io.varve.client.ScriptedCluster.newFailure;
 import static io.varve.client.ScriptedCluster.newReceipt;
 import static io.varve.protocol.v1.Request.OperationCase.COMMIT;
 import static io.varve.protocol.v1.Request.OperationCase.GET_CLUSTER_STATUS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.ScriptedCluster.Attempt;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.FailureCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The number of times that a client sends blocks over a busy or broken link. All times are virtual. */
 class SaturationTest {
@@ -27,7 +27,8 @@ class SaturationTest {
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final VirtualEnvironment environment = cluster.environment;
-    private final Database database = cluster.connect(cluster.newClientBuilder()).getDatabase("acme");
+    private final Database database =
+            cluster.connect(cluster.newClientBuilder()).getDatabase("acme");
     private long linkIdleMillis;
 
     @Test
@@ -53,7 +54,10 @@ class SaturationTest {
         cluster.getAttempts(COMMIT).forEach(attempt -> cluster.reply(attempt, newReceipt(1)));
         environment.await(CompletableFuture.allOf(earlyCommits, lateCommits));
 
-        assertThat(cluster.getAttempts(COMMIT)).extracting(Attempt::address).hasSize(2 * COMMIT_COUNT).containsOnly(LEADER);
+        assertThat(cluster.getAttempts(COMMIT))
+                .extracting(Attempt::address)
+                .hasSize(2 * COMMIT_COUNT)
+                .containsOnly(LEADER);
     }
 
     @Test
@@ -109,14 +113,17 @@ class SaturationTest {
 
         environment.await(database.newCommit().commitAsync());
 
-        assertThat(cluster.getAttempts(GET_CLUSTER_STATUS)).extracting(Attempt::request).containsOnly(Requests.newProbe(List.of(0)));
+        assertThat(cluster.getAttempts(GET_CLUSTER_STATUS))
+                .extracting(Attempt::request)
+                .containsOnly(Requests.newProbe(List.of(0)));
     }
 
     private CompletableFuture<List<CommitResult>> startCommits() {
         byte[] content = new byte[64 << 10];
         environment.getRandom().nextBytes(content);
         return Futures.collectResults(IntStream.range(0, COMMIT_COUNT)
-                .mapToObj(index -> database.newCommit().addBlock("events", content).commitAsync())
+                .mapToObj(index ->
+                        database.newCommit().addBlock("events", content).commitAsync())
                 .toList());
     }
 }

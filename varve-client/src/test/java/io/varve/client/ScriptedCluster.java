@@ -1,7 +1,7 @@
 package io.varve.client;
 
-import io.varve.protocol.Requests;
 import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.ClusterDescriptor;
@@ -117,8 +117,8 @@ final class ScriptedCluster implements Transport {
 
     @Override
     public void cancelIfUnsent(CompletableFuture<Response> call) {
- cancelledCalls.add(call);
- }
+        cancelledCalls.add(call);
+    }
 
     @Override
     public void close() {}
@@ -152,6 +152,9 @@ final class ScriptedCluster implements Transport {
                 .setEpoch(isFirstEpoch ? 1 : 2)
                 .setLeaderAddress(isFirstEpoch ? LEADER : STANDBY)
                 .setStandbyAddress(isFirstEpoch ? STANDBY : LOCAL);
-        return Response.newBuilder().setCluster(Requests.filterStatus(cluster.build(), attempt.request().getGetClusterStatus())).build();
+        return Response.newBuilder()
+                .setCluster(
+                        Requests.filterStatus(cluster.build(), attempt.request().getGetClusterStatus()))
+                .build();
     }
 }

@@ -1,13 +1,13 @@
 package io.varve.protocol;
 
-import io.varve.protocol.v1.ClusterDescriptor;
-import io.varve.protocol.v1.GetClusterStatus;
-import io.varve.protocol.v1.ShardFilter;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.ShardFilter;
 import io.varve.protocol.v1.TableChange;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -112,7 +112,8 @@ public final class Requests {
     /** Returns a request that a node answers from memory, with the leaders of {@code shards}. */
     public static Request newProbe(Iterable<Integer> shards) {
         return Request.newBuilder()
-                .setGetClusterStatus(GetClusterStatus.newBuilder().setFilter(ShardFilter.newBuilder().addAllShards(shards)))
+                .setGetClusterStatus(GetClusterStatus.newBuilder()
+                        .setFilter(ShardFilter.newBuilder().addAllShards(shards)))
                 .build();
     }
 

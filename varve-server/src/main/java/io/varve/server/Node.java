@@ -150,8 +150,9 @@ public final class Node implements RequestHandler {
                 return coordinator.handlePeerRequest(request.getPeer());
             }
             if (request.hasGetClusterStatus()) {
-                return CompletableFuture.completedFuture(
-                        Response.newBuilder().setCluster(Requests.filterStatus(getStatus(), request.getGetClusterStatus())).build());
+                return CompletableFuture.completedFuture(Response.newBuilder()
+                        .setCluster(Requests.filterStatus(getStatus(), request.getGetClusterStatus()))
+                        .build());
             }
             shard = Requests.getShard(request, shardCount);
         } catch (IllegalArgumentException e) {

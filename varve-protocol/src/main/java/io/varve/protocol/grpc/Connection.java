@@ -1,6 +1,5 @@
 package io.varve.protocol.grpc;
 
-import io.varve.protocol.Transport;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.grpc.CallOptions;
@@ -11,6 +10,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.varve.protocol.Transport;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.RequestBatch;

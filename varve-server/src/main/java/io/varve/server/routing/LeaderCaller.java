@@ -1,17 +1,16 @@
 package io.varve.server.routing;
 
-import java.util.List;
-import io.varve.protocol.Requests;
 import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -71,8 +70,8 @@ final class LeaderCaller {
 
     /** Returns whether the node at {@code address} answers from memory. Concurrent calls share one request. */
     CompletableFuture<Boolean> probeLeader(String address) {
-        CompletableFuture<Response> probe = pendingProbes.computeIfAbsent(
-                address, ignored -> transport.send(address, PROBE, HOLD_TIMEOUT_NANOS));
+        CompletableFuture<Response> probe =
+                pendingProbes.computeIfAbsent(address, ignored -> transport.send(address, PROBE, HOLD_TIMEOUT_NANOS));
         return probe.handle((response, error) -> {
             pendingProbes.remove(address, probe);
             return error == null && response.hasCluster();
@@ -109,8 +108,8 @@ final class LeaderCaller {
                         FailureCode.LEADERSHIP_LOST,
                         "The leader of shard " + route.getIndex() + " was replaced before it answered"))));
         CompletableFuture<Response> call = transport.send(destination.address(), forwarded, FORWARD_TIMEOUT_NANOS);
- result.thenRun(() -> transport.cancelIfUnsent(call));
- call.thenAccept(response -> {
+        result.thenRun(() -> transport.cancelIfUnsent(call));
+        call.thenAccept(response -> {
             listener.cancel();
             result.complete(response);
         });

@@ -1,6 +1,5 @@
 package io.varve.server.rpc;
 
-import io.varve.protocol.Transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
+import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.security.Credentials;
