@@ -11,7 +11,7 @@ All timings come from a shared machine. The "before" figures are single runs at 
 
 | Case | Before | Change | After |
 |---|---|---|---|
-| A node reads from the store long after its previous read | It walked every segment since, into memory, because segments with blocks are never trimmed (found by reading) | A walk reads the checkpoint position beside its batches, and restarts there if it is more than 128 segments behind | Bounded by the tail |
+| A node reads from the store long after its previous read | It walked every segment since, into memory, because segments with blocks are never trimmed (found by reading) | A walk reads the checkpoint position beside its probes, and restarts there if it is more than 128 segments behind | Bounded by the tail |
 | A past reader, standby or leader | Kept the tail and a memory table of each shard forever | Discarded after 45 to 90 s without use | |
 | Diff across 100 versions | Listed both versions: 939 ms at 200,000 blocks | The manifests in between name the ids to list | 144 ms at 10 million |
 | Blocking `listDatabases` | One shard after another: 3.4 s for 120,000 | A page of each shard in flight | 401 ms |
@@ -21,6 +21,21 @@ All timings come from a shared machine. The "before" figures are single runs at 
 The restart of a walk needs no new safety argument: a walk that ends before the checkpoint is invalid under R6 already.
 The margin of 128 segments keeps frequent checkpoints from restarting a reader forever. Reading `root` first whenever the
 replica's last update is old was rejected, because a resumed process takes old updates from its socket and looks current.
+
+## Cold readers
+
+A reader without a leader read the root, the log in lockstep batches of 2, 8, 32 and 128 slots, the root again and then two
+index pages: 5 or 6 round trips on a quiet shard and, by the batch sizes, 9 with a tail of 250 segments. The target is 4.
+
+- **The query also runs on the outdated state while the log is walked.** Its answer is discarded and its pages stay cached,
+  which saves 2 round trips.
+- **One round of 18 probes bounds the tail**, and a second reads the slots between them, at most 256 at a time. That saves 3
+  at 250 segments. An empty probe was read after the request arrived, so it is a valid gap under R6 even if the leader fills
+  it a moment later. At most 63 reads beyond the gap are wasted, besides the probes.
+
+Listing the log directory would bound the tail too, but a listing costs as much as 12 reads and takes up to three times as long as one.
+Answering a version that the checkpoint covers without any walk would take 3 round trips. I rejected it, because the tail may
+hold the acknowledged expiry of that version or the drop of its database.
 
 ## Wrong guesses
 

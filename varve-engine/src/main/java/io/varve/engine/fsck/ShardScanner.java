@@ -96,7 +96,7 @@ final class ShardScanner {
 
     /** Reads a state that includes everything that is durable now, and thus the cause of every deletion so far (R14). */
     <T> CompletableFuture<T> readLatest(Function<IndexView, T> reader) {
-        return replica.catchUp().thenCompose(ignored -> replica.readState(reader));
+        return replica.readLatest(reader);
     }
 
     Root getRoot() {

@@ -43,6 +43,8 @@ public final class LogReplica {
     // Records are applied only on demand, so a standby spends no CPU time on those that a checkpoint covers first.
     private @Nullable Index index;
     private int appliedEntryCount;
+    private CompletableFuture<Void> firstRootRead = CompletableFuture.completedFuture(null);
+    private boolean hasReadTail;
     private boolean isGapRepairScheduled;
     private int pendingReadCount;
     private OptionalLong lastSegmentNanos = OptionalLong.empty();
@@ -100,8 +102,18 @@ public final class LogReplica {
         return current;
     }
 
+    /** Reads a state that includes every segment that is durable now. */
+    public <T> CompletableFuture<T> readLatest(Function<IndexView, T> reader) {
+        return awaitFirstRoot().thenCompose(ignored -> {
+            // This result may be outdated and is discarded. The read loads index pages while the log is walked.
+            CompletableFuture.runAsync(
+                    () -> getIndex().read(reader), log.store().getEventLoop());
+            return catchUp().thenCompose(caughtUp -> readState(reader));
+        });
+    }
+
     /** Reads the state at {@link #getEnd}, or a later state if a checkpoint has replaced an index file. */
-    public <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
+    private <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
         long revision = getRoot().revision();
         Index current = getIndex();
         pendingReadCount++;
@@ -184,6 +196,7 @@ public final class LogReplica {
         }
         entries.clear();
         earlySegments.clear();
+        hasReadTail = false;
         index = null;
         lastSegmentNanos = OptionalLong.empty();
         return true;
@@ -200,7 +213,8 @@ public final class LogReplica {
     /** Adopts a root that was current after {@code walk}, and the walk if it is valid. Returns whether it is. */
     boolean acceptWalk(Walk walk, Root rootAfterWalk) {
         adoptRoot(rootAfterWalk);
-        if (!walk.isValid(rootAfterWalk)) {
+        hasReadTail = walk.isValid(rootAfterWalk);
+        if (!hasReadTail) {
             return false;
         }
         walk.entries().forEach(this::appendIfNext);
@@ -208,11 +222,19 @@ public final class LogReplica {
         return true;
     }
 
-    private CompletableFuture<Void> readChain() {
-        if (root == null) {
-            return log.readRoot().thenAccept(this::adoptRoot).thenCompose(ignored -> readChain());
+    private CompletableFuture<Void> awaitFirstRoot() {
+        if (root != null) {
+            return CompletableFuture.completedFuture(null);
         }
-        return LogWalker.walkToGap(log, getEnd())
+        if (firstRootRead.isDone()) {
+            firstRootRead = log.readRoot().thenAccept(this::adoptRoot);
+        }
+        return firstRootRead;
+    }
+
+    private CompletableFuture<Void> readChain() {
+        return awaitFirstRoot()
+                .thenCompose(ignored -> LogWalker.walkToGap(log, getEnd(), hasReadTail))
                 .thenCompose(walk -> log.readRoot().thenApply(rootAfterWalk -> acceptWalk(walk, rootAfterWalk)))
                 .thenCompose(isValid -> isValid ? CompletableFuture.completedFuture(null) : readChain());
     }

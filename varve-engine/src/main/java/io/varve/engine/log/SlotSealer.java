@@ -1,13 +1,21 @@
 package io.varve.engine.log;
 
 import io.varve.engine.store.StoreClient;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Writes one candidate's seals. */
 final class SlotSealer {
+    /** Below {@link ShardLayout#SLOTS_PER_DIRECTORY}, so surplus seals lie at most one directory beyond the true one. */
+    private static final int MAX_BATCH_SIZE = 128;
+
+    private static final int BATCH_GROWTH_FACTOR = 4;
+
     private final ShardLog log;
     private final Set<EpochId> ownEpochs = new HashSet<>();
 
@@ -20,8 +28,36 @@ final class SlotSealer {
         return ownEpochs.contains(epoch);
     }
 
+    /** Walks from {@code start} to the first seal, writing a seal into each empty slot of batches of growing size. */
+    CompletableFuture<Walk> walkToSeal(LogPosition start, int batchSize) {
+        return sealBatch(new Walk(start, new ArrayList<>()), batchSize);
+    }
+
+    private CompletableFuture<Walk> sealBatch(Walk walk, int batchSize) {
+        LogPosition first = walk.getEnd();
+        return consumeEntry(
+                walk,
+                IntStream.range(0, batchSize)
+                        .mapToObj(offset -> sealSlot(first.advanceBy(offset)))
+                        .toList(),
+                0);
+    }
+
+    private CompletableFuture<Walk> consumeEntry(
+            Walk walk, List<CompletableFuture<Optional<LogEntry>>> batch, int index) {
+        return batch.get(index).thenCompose(entry -> {
+            entry.ifPresent(walk.entries()::add);
+            if (!(entry.orElse(null) instanceof LogEntry.Segment)) {
+                return CompletableFuture.completedFuture(walk);
+            }
+            return index + 1 < batch.size()
+                    ? consumeEntry(walk, batch, index + 1)
+                    : sealBatch(walk, Math.min(MAX_BATCH_SIZE, BATCH_GROWTH_FACTOR * batch.size()));
+        });
+    }
+
     /** Seals a slot unless it is taken, and returns what it holds. The result is empty only if it was trimmed. */
-    CompletableFuture<Optional<LogEntry>> sealSlot(LogPosition position) {
+    private CompletableFuture<Optional<LogEntry>> sealSlot(LogPosition position) {
         StoreClient store = log.store();
         // R7: a seal that turns out to be false must not name an epoch that comes into use.
         EpochId nextEpoch = new EpochId(

@@ -55,8 +55,7 @@ public final class Takeover {
             awaitedEpoch = end.epoch();
             return waitForCompetitor().thenCompose(ignored -> restart());
         }
-        CompletableFuture<Walk> sealing =
-                LogWalker.walkToSeal(sealer, end, replica.isStreaming() ? BUSY_SEAL_COUNT : 1);
+        CompletableFuture<Walk> sealing = sealer.walkToSeal(end, replica.isStreaming() ? BUSY_SEAL_COUNT : 1);
         // The records are applied while the seals are in flight.
         return CompletableFuture.runAsync(replica::getIndex, log.store().getEventLoop())
                 .thenCompose(ignored -> sealing)

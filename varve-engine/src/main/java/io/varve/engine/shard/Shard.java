@@ -93,9 +93,7 @@ public final class Shard {
 
     /** Answers a validated read from the store alone. The answer includes every commit acknowledged before the call. */
     public CompletableFuture<Response> readFromStore(Request request) {
-        return callOnLoop(() -> replica.catchUp()
-                        .thenCompose(
-                                ignored -> replica.readState(view -> Operations.answerQuery(new Query(view), request))))
+        return callOnLoop(() -> replica.readLatest(view -> Operations.answerQuery(new Query(view), request)))
                 .exceptionally(Operations::describeError)
                 .thenCompose(response -> delayIfUnchanged(request, response));
     }

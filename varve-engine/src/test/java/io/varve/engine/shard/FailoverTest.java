@@ -78,6 +78,8 @@ class FailoverTest {
 
     @Test
     void deposedLeaderDoesNotReportItsLatestVersion() {
+        // A maintenance write would meet the seal before the read meets the root.
+        leader.connection.holdRequests("put .*");
         fixture.startLeader().execute(fixture.newCommit("a"));
 
         assertFailure(

@@ -275,7 +275,6 @@ class HistoryModelTest {
         LogReplica replica = new LogReplica(
                 new ShardLog(new StoreClient(fixture.store, format, fixture.environment), 0),
                 new IndexCache(1 << 20, fixture.environment));
-        fixture.environment.await(replica.catchUp());
         assertThat(List.of(
                         Family.BLOCKS,
                         Family.REMOVED_BLOCKS,
@@ -289,7 +288,7 @@ class HistoryModelTest {
                         Family.RELEASES,
                         Family.REPACKS,
                         Family.RELOCATIONS))
-                .noneMatch(family -> fixture.environment.await(replica.readState(view ->
+                .noneMatch(family -> fixture.environment.await(replica.readLatest(view ->
                         view.scan(family, new byte[0], Keys.getNamesEnd()).next())));
     }
 

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Store requests and sequential round trips must not grow with the number of databases or versions. */
@@ -41,9 +42,9 @@ class SizeAndAgeTest {
         fixture.environment.runFor(Duration.ofMinutes(2));
         for (long version : List.of(1, versionCount / 3, versionCount)) {
             TestNode reader = startFixedLatencyNode();
-            // A new reader first reads the root, a quiet log in one or two batches, and the root again.
+            // The root, two rounds of log slots beside the index pages, and the root again.
             assertThat(countRoundTrips(() -> reader.readFromStore(newSnapshotRead(version))))
-                    .isLessThanOrEqualTo(4 + 2);
+                    .isLessThanOrEqualTo(4);
 
             TestNode successor = startFixedLatencyNode();
             fixture.environment.await(successor.startTakeover());
@@ -56,6 +57,27 @@ class SizeAndAgeTest {
             assertThat(snapshotCount).isEqualTo(2);
             assertThat(snapshotCount + firstPageCount).isLessThanOrEqualTo(4);
             fixture.environment.runFor(Duration.ofMinutes(2));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 3", "30, 4", "250, 4", "500, 5"})
+    void coldReaderReplaysTheTailInFewRoundTrips(int segmentCount, int expectedRoundTrips) {
+        TestNode leader = fixture.startLeaderWithDatabase();
+        leader.execute(fixture.newCommit("block"));
+        fixture.environment.runFor(Duration.ofMinutes(2));
+        leader.connection.holdRequests("put .*/root");
+        leader.connection.setFixedLatency(Duration.ofMillis(1));
+        for (int count = 0; count < segmentCount; count++) {
+            leader.execute(fixture.newCommit("block"));
+        }
+
+        for (long version : List.of(1, segmentCount + 1)) {
+            TestNode reader = startFixedLatencyNode();
+            assertThat(countRoundTrips(() -> reader.readFromStore(newSnapshotRead(version))))
+                    .isEqualTo(expectedRoundTrips);
+            // A fixed latency equals its own 95th percentile, so every read is hedged.
+            assertThat(reader.connection.getRequestCount()).isBetween(segmentCount, 2 * (segmentCount + 25));
         }
     }
 

@@ -124,7 +124,7 @@ class TransactionTest {
         assertFailure(transaction.stageBatch(leader, 100, "surplus"), FailureCode.TRANSACTION_TOO_LARGE);
 
         CompletableFuture<Response> large = leader.shard.executeAsLeader(commit);
-        environment.runFor(Duration.ofMillis(500));
+        environment.runFor(Duration.ofMillis(250));
         CompletableFuture<Response> resent = leader.shard.executeAsLeader(commit);
         CompletableFuture<Response> sameDatabase =
                 leader.shard.executeAsLeader(fixture.newCommit("a").build());
