@@ -32,7 +32,7 @@ public record ClusterStatus(
                         .map(shard -> new ShardInfo(
                                 shard.getShard(),
                                 shard.getLeaderId(),
-                                shard.getLeaderAddress(),
+                                shard.getLeaderId().isEmpty() ? "" : shard.getLeaderAddress(),
                                 shard.getEpoch(),
                                 shard.getStandbyAddress()))
                         .toList(),

@@ -44,6 +44,18 @@ class MembershipTest {
     }
 
     @Test
+    void seriesOfJoinsIsRebalancedOnce() {
+        VirtualCluster cluster = new VirtualCluster(seed, SHARD_COUNT);
+        for (int index = 0; index < 6; index++) {
+            cluster.startNode(index);
+            cluster.environment.runFor(Duration.ofMillis(1500));
+        }
+        cluster.awaitBalance(TIMEOUT);
+
+        assertThat(cluster.countTakeovers()).isEqualTo(2 * SHARD_COUNT - SHARD_COUNT / 6);
+    }
+
+    @Test
     void joiningNodeTakesOnlyItsShare() {
         VirtualCluster cluster = VirtualCluster.startBalanced(seed, 3, SHARD_COUNT);
         long takeoverCount = cluster.countTakeovers();

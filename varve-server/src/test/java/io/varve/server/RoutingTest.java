@@ -97,6 +97,16 @@ class RoutingTest {
     }
 
     @Test
+    void nodeWithBrokenLinkToTheLeaderRefusesMutationsAndNamesTheLeader() {
+        cluster.dropsRequest = (from, to) -> from.startsWith("node1") && to.startsWith("node0");
+        cluster.runSeconds(1);
+        Response response = cluster.callNode(1, cluster.newCommit(database, BlockCodec.compressBlock(new byte[10])));
+
+        assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.NOT_LEADER);
+        assertThat(response.getLeaderAddress()).isEqualTo(cluster.getProcess(0).address);
+    }
+
+    @Test
     void requestIsHeldUntilTheShardHasALeader() {
         cluster.getProcess(0).kill();
         Response response = cluster.callNode(1, cluster.newCommit(database, BlockCodec.compressBlock(new byte[10])));

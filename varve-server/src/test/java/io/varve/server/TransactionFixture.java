@@ -42,11 +42,7 @@ abstract class TransactionFixture {
     }
 
     final VarveClient.Builder newClientBuilder(VirtualProcess worker) {
-        return VarveClient.builder()
-                .endpoints(String.join(",", cluster.processes.keySet()))
-                .environment(worker)
-                .transport(worker)
-                .callbackExecutor(worker);
+        return worker.newClientBuilder(cluster.processes.keySet());
     }
 
     /** Returns the result of {@code future}, or throws its exception unwrapped. */

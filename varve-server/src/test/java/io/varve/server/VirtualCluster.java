@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Nodes that share one store and one network, on one thread in virtual time. */
@@ -148,16 +149,18 @@ final class VirtualCluster {
     /** Creates a database in a shard that node {@code index} leads. */
     String createDatabaseOn(int index) {
         VirtualProcess leader = getProcess(index);
-        String name = IntStream.range(0, 10_000)
-                .mapToObj(number -> "database" + number)
-                .filter(candidate -> getLeaderIds(leader)
-                        .get(Requests.getShard(candidate, shardCount))
-                        .equals(leader.node.getId()))
-                .findFirst()
-                .orElseThrow();
+        String name = findDatabaseName(shard -> getLeaderIds(leader).get(shard).equals(leader.node.getId()));
         Request.Builder create = newMutation(name).setCreateDatabase(CreateDatabase.getDefaultInstance());
         assertThat(callNode(index, create.build()).hasReceipt()).isTrue();
         return name;
+    }
+
+    String findDatabaseName(IntPredicate isMatchingShard) {
+        return IntStream.range(0, 10_000)
+                .mapToObj(number -> "database" + number)
+                .filter(name -> isMatchingShard.test(Requests.getShard(name, shardCount)))
+                .findFirst()
+                .orElseThrow();
     }
 
     Response callNode(int index, Request request) {

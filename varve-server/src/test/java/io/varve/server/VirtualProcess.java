@@ -1,5 +1,6 @@
 package io.varve.server;
 
+import io.varve.client.VarveClient;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
@@ -19,6 +20,7 @@ import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +56,14 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
         this.address = address;
         environment = cluster.environment;
         clockOffsetNanos = environment.getRandom().nextLong() / 4;
+    }
+
+    VarveClient.Builder newClientBuilder(Collection<String> endpoints) {
+        return VarveClient.builder()
+                .endpoints(String.join(",", endpoints))
+                .environment(this)
+                .transport(this)
+                .callbackExecutor(this);
     }
 
     void kill() {

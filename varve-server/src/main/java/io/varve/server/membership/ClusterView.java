@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,14 +41,15 @@ public final class ClusterView {
     private final List<ShardLeader> leaders = new ArrayList<>();
     private final long[] digests = new long[BUCKET_COUNT];
     private final ViewEntries.Builder changes = ViewEntries.newBuilder();
+    private final MemberChanges memberChanges;
     private Member self;
     private long version;
-    private long memberChangeMillis;
 
     /** Creates a view that has only {@code node}, whose id is 16 random hexadecimal digits. */
     public ClusterView(ControlLoop loop, NodeDescriptor node, int shardCount, Runnable changeListener) {
         this.loop = loop;
         this.changeListener = changeListener;
+        memberChanges = new MemberChanges(loop);
         for (int shard = 0; shard < shardCount; shard++) {
             leaders.add(ShardLeader.newBuilder().setShard(shard).build());
         }
@@ -112,12 +114,12 @@ public final class ClusterView {
     private void putMember(Member member) {
         NodeDescriptor node = member.getNode();
         LOGGER.debug("Node {} at {} is {}", node.getId(), node.getAddress(), member.getState());
+        memberChanges.recordChange(member.getState(), !members.containsKey(node.getId()));
         indexMember(member);
         if (member.getState() == Member.State.REMOVED) {
             loop.schedule(TOMBSTONE_MILLIS, () -> members.remove(node.getId(), member));
         }
         changes.addMembers(member);
-        memberChangeMillis = loop.getUptimeMillis();
         version++;
         changeListener.run();
     }
@@ -139,9 +141,8 @@ public final class ClusterView {
         return version;
     }
 
-    /** Returns the time since a member last changed. */
-    public long getStableMillis() {
-        return loop.getUptimeMillis() - memberChangeMillis;
+    public MemberChanges getMemberChanges() {
+        return memberChanges;
     }
 
     public ShardLeader getLeader(int shard) {
@@ -161,6 +162,11 @@ public final class ClusterView {
         return liveMembers.containsKey(id);
     }
 
+    public boolean hasState(String id, Member.State state) {
+        Member member = members.get(id);
+        return member != null && member.getState() == state;
+    }
+
     /** Returns the active and draining members in id order. */
     public List<Member> getLiveMembers() {
         return List.copyOf(liveMembers.values());
@@ -170,11 +176,6 @@ public final class ClusterView {
         return unreachableNodes.values();
     }
 
-    /** Returns the number of live members minus the number of unreachable ones. */
-    int getMajorityMargin() {
-        return liveMembers.size() - unreachableNodes.size();
-    }
-
     /** Returns whether this node is the first live member after {@code id} on the ring of ids. */
     boolean isRingSuccessor(String id) {
         return isSelf(getRingSuccessor(id));
@@ -182,18 +183,22 @@ public final class ClusterView {
 
     /** Returns the O(log N) gossip targets: the next members on the ring, and one at each power-of-two distance. */
     List<NodeDescriptor> getNeighbors() {
-        Set<NodeDescriptor> neighbors = new LinkedHashSet<>();
-        NodeDescriptor successor = getSelf();
-        for (int index = 0; index < RING_SUCCESSOR_COUNT; index++) {
-            successor = getRingSuccessor(successor.getId());
-            neighbors.add(successor);
-        }
+        Set<NodeDescriptor> neighbors = new LinkedHashSet<>(getRingSuccessors(RING_SUCCESSOR_COUNT));
         long position = HexFormat.fromHexDigitsToLong(getSelf().getId());
         for (int shift = 0; (1 << shift) < liveMembers.size(); shift++) {
             neighbors.add(getRingSuccessor(HexFormat.of().toHexDigits(position + (Long.MIN_VALUE >>> shift))));
         }
         neighbors.remove(getSelf());
         return List.copyOf(neighbors);
+    }
+
+    /** Returns the next {@code count} live members on the ring of ids, or all others if there are fewer. */
+    List<NodeDescriptor> getRingSuccessors(int count) {
+        return Stream.iterate(getSelf(), node -> getRingSuccessor(node.getId()))
+                .skip(1)
+                .limit(count)
+                .takeWhile(node -> !isSelf(node))
+                .toList();
     }
 
     private NodeDescriptor getRingSuccessor(String id) {

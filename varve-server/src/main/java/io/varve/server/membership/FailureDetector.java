@@ -4,6 +4,7 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Member;
 import io.varve.protocol.v1.NodeDescriptor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,24 +15,46 @@ import org.jspecify.annotations.Nullable;
 /** Probes a small set of nodes and records which of them this node suspects. Confined to the control loop. */
 final class FailureDetector {
     private static final int HOLD_MILLIS = 100;
-    private static final long BACKGROUND_INTERVAL_MILLIS = 1000;
     /** Lengthens the timeout where no failover waits, and for a first contact, which includes connection setup. */
     private static final int BACKGROUND_TIMEOUT_FACTOR = 5;
 
     private static final long PAUSE_THRESHOLD_MILLIS = 150;
+    private static final long MAX_SILENCE_THRESHOLD_MILLIS = 100;
     private static final int WITNESS_COUNT = 3;
 
-    /** The failure of the latest probe round, which began at {@code startMillis}. */
-    record Suspicion(boolean isClosed, boolean isCorroborated, long startMillis) {}
+    enum ProbeRate {
+        /** A probe is always outstanding. The interval applies after a failure. */
+        CONTINUOUS(50),
+        BACKGROUND(1000),
+        /** Keeps a connection open for surveys. */
+        ON_DEMAND(60_000);
+
+        private final long intervalMillis;
+
+        ProbeRate(long intervalMillis) {
+            this.intervalMillis = intervalMillis;
+        }
+    }
+
+    /**
+     * The failure of the latest probe round, which began at {@code startMillis}.
+     *
+     * @param majorityMargin the members that this node reached at the end of the round, minus all others
+     */
+    record Suspicion(boolean isClosed, long majorityMargin, long startMillis) {}
 
     private final ControlLoop loop;
     private final ClusterView view;
     private final long timeoutMillis;
     private final Runnable suspicionListener;
     private final Map<String, Target> targets = new TreeMap<>();
-    /** Nodes that took a shard from this node and have not answered a probe since. */
+    /** Nodes that took a shard by force and have not answered a probe since. */
     private final Set<String> competitorIds = new TreeSet<>();
 
+    /** For each silent target: how long its answer was overdue at the latest check. */
+    private final Map<String, Long> silenceMillisById = new HashMap<>();
+
+    private long lastSurveyMillis;
     private long lastTickMillis;
     private long lastResumeMillis;
 
@@ -42,18 +65,18 @@ final class FailureDetector {
         this.suspicionListener = suspicionListener;
     }
 
-    /** Probes exactly {@code nodes} from now on: continuously if the id is in {@code urgentIds}. */
-    void setTargets(List<NodeDescriptor> nodes, Set<String> urgentIds) {
+    /** Probes exactly the keys of {@code rates} from now on. */
+    void setTargets(Map<NodeDescriptor, ProbeRate> rates) {
         Map<String, Target> obsolete = new TreeMap<>(targets);
-        for (NodeDescriptor node : nodes) {
-            obsolete.remove(node.getId());
+        rates.forEach((node, rate) -> {
+            boolean isNew = obsolete.remove(node.getId()) == null;
             Target target = targets.computeIfAbsent(node.getId(), id -> new Target(node));
-            boolean wasUrgent = target.isUrgent;
-            target.isUrgent = urgentIds.contains(node.getId());
-            if (!target.isStarted || (target.isUrgent && !wasUrgent)) {
+            boolean isFaster = rate.intervalMillis < target.rate.intervalMillis;
+            target.rate = rate;
+            if (isNew || isFaster) {
                 target.startRound(0);
             }
-        }
+        });
         obsolete.forEach((id, target) -> {
             target.pendingStep.cancel();
             targets.remove(id);
@@ -61,14 +84,66 @@ final class FailureDetector {
         competitorIds.removeIf(id -> view.getMember(id) == null && !targets.containsKey(id));
     }
 
-    /** Notices a pause of this process. The caller runs it at intervals well below the pause threshold. */
-    void detectOwnPause() {
+    /** Finds the silent targets. The caller runs it at intervals well below the pause threshold. */
+    void checkTargets() {
+        detectOwnPause();
+        long nowMillis = loop.getUptimeMillis();
+        long thresholdMillis = Math.min(MAX_SILENCE_THRESHOLD_MILLIS, timeoutMillis / 4);
+        boolean isSurveyNeeded = false;
+        silenceMillisById.clear();
+        for (Target target : targets.values()) {
+            if (target.suspicion != null || target.answerDueMillis <= nowMillis - thresholdMillis) {
+                silenceMillisById.put(target.node.getId(), nowMillis - target.answerDueMillis);
+                isSurveyNeeded |= target.isUrgent() || target.isLive();
+            }
+        }
+        if (isSurveyNeeded && nowMillis - lastSurveyMillis >= thresholdMillis) {
+            lastSurveyMillis = nowMillis;
+            surveyTargets();
+        }
+    }
+
+    /** Probes every target, so that this node knows its side of a partition before the first probe times out. */
+    private void surveyTargets() {
+        for (Target target : targets.values()) {
+            if (target.isLive() && !target.isShortRoundRunning && (target.hasAnswered() || target.suspicion != null)) {
+                target.startRound(0, true);
+            }
+        }
+    }
+
+    private void detectOwnPause() {
         long nowMillis = loop.getUptimeMillis();
         if (nowMillis - lastTickMillis > PAUSE_THRESHOLD_MILLIS) {
             lastResumeMillis = nowMillis;
-            targets.values().forEach(target -> target.suspicion = null);
+            for (Target target : targets.values()) {
+                target.suspicion = null;
+                target.answerDueMillis = Math.max(target.answerDueMillis, nowMillis);
+            }
         }
         lastTickMillis = nowMillis;
+    }
+
+    /** In a large cluster the targets are a random sample of the members, so the result is an estimate. */
+    private long estimateMajorityMargin() {
+        long sinceMillis = loop.getUptimeMillis() - timeoutMillis * 3 / 4;
+        double reachedFraction = targets.values().stream()
+                .filter(Target::isLive)
+                .mapToInt(target -> target.lastAnswerMillis >= sinceMillis ? 1 : 0)
+                .average()
+                .orElse(0);
+        int liveCount = view.getLiveMembers().size();
+        return 2 * (1 + Math.round(reachedFraction * (liveCount - 1)))
+                - liveCount
+                - view.getUnreachableNodes().size();
+    }
+
+    boolean isSilent(String id) {
+        return silenceMillisById.containsKey(id);
+    }
+
+    boolean isCutOff(String id) {
+        return silenceMillisById.getOrDefault(id, 0L) >= timeoutMillis * 5 / 4 && view.isLive(id);
     }
 
     @Nullable
@@ -96,53 +171,76 @@ final class FailureDetector {
         @Nullable
         Suspicion suspicion;
 
-        boolean isStarted;
-        boolean isUrgent;
-        boolean hasAnswered;
+        ProbeRate rate = ProbeRate.ON_DEMAND;
+        boolean isShortRoundRunning;
+        /** When the node last answered this node or a witness. */
+        long lastAnswerMillis = Long.MIN_VALUE;
+        /** When the answer to the oldest unanswered probe was due. */
+        long answerDueMillis = Long.MAX_VALUE;
 
         Target(NodeDescriptor node) {
             this.node = node;
         }
 
+        boolean isUrgent() {
+            return rate == ProbeRate.CONTINUOUS;
+        }
+
+        boolean hasAnswered() {
+            return lastAnswerMillis >= 0;
+        }
+
+        boolean isLive() {
+            return view.isLive(node.getId());
+        }
+
         void startRound(int holdMillis) {
+            startRound(
+                    holdMillis, isUrgent() && (hasAnswered() || (view.getMember(node.getId()) != null && !isLive())));
+        }
+
+        void startRound(int holdMillis, boolean isShort) {
             pendingStep.cancel();
-            isStarted = true;
+            isShortRoundRunning = isShort;
             long startMillis = loop.getUptimeMillis();
+            answerDueMillis = Math.min(answerDueMillis, startMillis + holdMillis);
             Member member = view.getMember(node.getId());
-            boolean isShort = isUrgent && (hasAnswered || (member != null && !view.isLive(node.getId())));
             ProbeRound round = new ProbeRound(
                     loop,
                     view,
                     node,
                     isShort ? timeoutMillis : BACKGROUND_TIMEOUT_FACTOR * timeoutMillis,
                     this::chooseWitnesses,
-                    (result, isCorroborated) -> finishRound(result, isCorroborated, startMillis, member));
+                    result -> finishRound(result, startMillis, member));
             pendingStep = round::cancel;
             round.start(holdMillis);
         }
 
-        void finishRound(ProbeRound.Result result, boolean isCorroborated, long startMillis, @Nullable Member member) {
+        void finishRound(ProbeRound.Result result, long startMillis, @Nullable Member member) {
             detectOwnPause();
+            isShortRoundRunning = false;
+            if (result == ProbeRound.Result.ANSWERED) {
+                answerDueMillis = Long.MAX_VALUE;
+            }
             if (result == ProbeRound.Result.ANSWERED || result == ProbeRound.Result.ANSWERED_WITNESS) {
                 suspicion = null;
-                hasAnswered = true;
+                lastAnswerMillis = loop.getUptimeMillis();
                 competitorIds.remove(node.getId());
             } else if (startMillis >= lastResumeMillis) {
                 // After timeouts, an immediate failure may come from the transport's reconnection backoff.
                 boolean isClosed = result == ProbeRound.Result.CLOSED && (suspicion == null || suspicion.isClosed());
-                suspicion = new Suspicion(isClosed, isCorroborated, startMillis);
-                if (member != null && (isClosed || isCorroborated)) {
+                suspicion = new Suspicion(isClosed, estimateMajorityMargin(), startMillis);
+                if (member != null && (isClosed || suspicion.majorityMargin() >= 0)) {
                     view.mergeMember(member.toBuilder()
                             .setState(Member.State.UNREACHABLE)
                             .build());
                 }
                 suspicionListener.run();
             }
-            if (isUrgent && result == ProbeRound.Result.ANSWERED) {
+            if (isUrgent() && result == ProbeRound.Result.ANSWERED) {
                 startRound(HOLD_MILLIS);
             } else {
-                pendingStep = loop.schedule(
-                        loop.addJitter(isUrgent ? HOLD_MILLIS / 2 : BACKGROUND_INTERVAL_MILLIS), () -> startRound(0));
+                pendingStep = loop.schedule(loop.addJitter(rate.intervalMillis), () -> startRound(0));
             }
         }
 
@@ -152,7 +250,7 @@ final class FailureDetector {
             List<NodeDescriptor> others = new ArrayList<>();
             targets.forEach((id, other) -> {
                 if (!id.equals(node.getId()) && view.isLive(id)) {
-                    (other.hasAnswered && other.suspicion == null ? responsive : others).add(other.node);
+                    (other.hasAnswered() && !isSilent(id) ? responsive : others).add(other.node);
                 }
             });
             return loop.chooseRandomly(responsive.isEmpty() ? others : responsive, WITNESS_COUNT);

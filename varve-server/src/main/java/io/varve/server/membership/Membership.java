@@ -8,10 +8,12 @@ import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.PeerResponse;
 import io.varve.protocol.v1.Probe;
 import io.varve.protocol.v1.ViewEntries;
+import io.varve.server.membership.FailureDetector.ProbeRate;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,6 +23,8 @@ public final class Membership {
     private static final long GOSSIP_TIMEOUT_MILLIS = 2000;
     private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
     private static final long MAX_PROBE_MILLIS = 10_000;
+    /** The members that show a node its side of a partition. The count is exact up to 48 nodes. */
+    private static final int SAMPLE_SIZE = 47;
 
     private final ControlLoop loop;
     private final ClusterView view;
@@ -68,9 +72,19 @@ public final class Membership {
         return directory.isDiscoveryComplete();
     }
 
-    /** Discards suspicions that a pause of this process may have caused. Must run at least every 50 ms. */
-    public void detectOwnPause() {
-        detector.detectOwnPause();
+    /** Finds silent nodes, and notices a pause of this process. Must run at least every 50 ms. */
+    public void checkProbes() {
+        detector.checkTargets();
+    }
+
+    /** Returns whether this node probes node {@code id}, and an answer is overdue. It precedes {@link #hasFailed}. */
+    public boolean isSilent(String id) {
+        return detector.isSilent(id);
+    }
+
+    /** Returns whether node {@code id} has been silent for more than the failure timeout, and yet counts as live. */
+    public boolean isCutOff(String id) {
+        return detector.isCutOff(id);
     }
 
     /** Sends the view's changes to the neighbors, which pass on whatever is new to them. */
@@ -84,18 +98,21 @@ public final class Membership {
         }
     }
 
-    /** Probes the neighbors and {@code leaders}: continuously if the id is in {@code urgentIds}. */
-    public void monitorLeaders(List<NodeDescriptor> leaders, Set<String> urgentIds) {
-        List<NodeDescriptor> targets = new ArrayList<>(leaders);
-        targets.addAll(view.getNeighbors());
+    /** Probes {@code leaders} continuously, and makes {@link #isSilent} valid for {@code candidates} once one is late. */
+    public void monitorNodes(List<NodeDescriptor> leaders, List<NodeDescriptor> candidates) {
+        Map<NodeDescriptor, ProbeRate> rates = new TreeMap<>(Comparator.comparing(NodeDescriptor::getId));
+        candidates.forEach(node -> rates.put(node, ProbeRate.ON_DEMAND));
+        view.getRingSuccessors(SAMPLE_SIZE).forEach(node -> rates.put(node, ProbeRate.ON_DEMAND));
+        view.getNeighbors().forEach(node -> rates.put(node, ProbeRate.BACKGROUND));
         // One node keeps probing each unreachable node, which merges the views when a partition ends.
         view.getUnreachableNodes().stream()
                 .filter(node -> view.isRingSuccessor(node.getId()))
-                .forEach(targets::add);
-        detector.setTargets(targets, urgentIds);
+                .forEach(node -> rates.put(node, ProbeRate.BACKGROUND));
+        leaders.forEach(node -> rates.put(node, ProbeRate.CONTINUOUS));
+        detector.setTargets(rates);
     }
 
-    /** Records that node {@code id} took a shard from this node, so it was alive whatever probes say. */
+    /** Records that node {@code id} took a shard from this node or while it was silent, so it was alive whatever probes say. */
     public void addCompetitor(String id) {
         detector.addCompetitor(id);
     }
@@ -113,9 +130,9 @@ public final class Membership {
             return true;
         }
         if (detector.isCompetitor(id)) {
-            return suspicion.isCorroborated() && view.getMajorityMargin() > 0;
+            return suspicion.majorityMargin() > 0;
         }
-        return suspicion.isClosed() || (suspicion.isCorroborated() && view.getMajorityMargin() >= 0);
+        return suspicion.isClosed() || suspicion.majorityMargin() >= 0;
     }
 
     public void answerProbe(Probe probe, Consumer<PeerResponse.Builder> responder) {

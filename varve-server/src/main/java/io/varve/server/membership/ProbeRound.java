@@ -8,6 +8,7 @@ import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.Probe;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One attempt to reach a node: directly, and through witnesses if that fails or is slow. */
@@ -22,20 +23,14 @@ final class ProbeRound {
         TIMED_OUT
     }
 
-    /** Receives the result. A failure is corroborated if a witness failed too, or if no other node could be one. */
-    interface Listener {
-        void onResult(Result result, boolean isCorroborated);
-    }
-
     private final ControlLoop loop;
     private final ClusterView view;
     private final NodeDescriptor target;
     private final long timeoutMillis;
     private final Supplier<List<NodeDescriptor>> witnessSupplier;
-    private final Listener listener;
+    private final Consumer<Result> listener;
     private Cancellable timer = () -> {};
     private boolean hasAskedWitnesses;
-    private boolean isCorroborated;
     private boolean isClosed;
     private boolean isFinished;
 
@@ -45,7 +40,7 @@ final class ProbeRound {
             NodeDescriptor target,
             long timeoutMillis,
             Supplier<List<NodeDescriptor>> witnessSupplier,
-            Listener listener) {
+            Consumer<Result> listener) {
         this.loop = loop;
         this.view = view;
         this.target = target;
@@ -73,7 +68,6 @@ final class ProbeRound {
         loop.callPeer(target, PeerRequest.newBuilder().setProbe(probe), holdMillis + timeoutMillis, response -> {
             view.mergeEntries(response.getPeer().getEntries());
             if (response.hasPeer()) {
-                isCorroborated = true;
                 finishRound(response.getPeer().getWrongReceiver() ? Result.CLOSED : Result.ANSWERED);
             } else if (isFirstAttempt && Failures.hasCode(response, FailureCode.CONNECTION_LOST)) {
                 // Only a failure to reconnect distinguishes a dead process from a reset connection.
@@ -114,7 +108,6 @@ final class ProbeRound {
     }
 
     private void corroborateFailure() {
-        isCorroborated = true;
         if (isClosed) {
             finishRound(Result.CLOSED);
         }
@@ -123,7 +116,7 @@ final class ProbeRound {
     private void finishRound(Result result) {
         if (!isFinished) {
             cancel();
-            listener.onResult(result, isCorroborated);
+            listener.accept(result);
         }
     }
 }

@@ -69,6 +69,7 @@ public final class Coordinator {
     private long placementVersion = -1;
     private long discoveryEndMillis;
     private long lastSettledMillis;
+    private boolean isSuccessionFixed;
     private boolean isUpdateScheduled;
 
     public Coordinator(
@@ -152,7 +153,7 @@ public final class Coordinator {
         if (phase == Phase.STOPPED) {
             return;
         }
-        membership.detectOwnPause();
+        membership.checkProbes();
         view.setOwnState(isEligible() ? Member.State.ACTIVE : Member.State.DRAINING);
         membership.gossipChanges();
         boolean isSettled = checkSettled();
@@ -160,11 +161,13 @@ public final class Coordinator {
             phase = Phase.RUNNING;
             updatePlacement();
             joined.complete(null);
-        } else if (placementVersion != view.getVersion()) {
+        } else if (placementVersion != view.getVersion()
+                || isSuccessionFixed != view.getMemberChanges().isFailureRecent()) {
             updatePlacement();
         }
         if (phase == Phase.RUNNING) {
-            controllers.forEach(controller -> checkShard(controller, isSettled));
+            boolean mayRebalance = isSettled && !view.getMemberChanges().isJoinExpected();
+            controllers.forEach(controller -> checkShard(controller, mayRebalance));
         } else if (phase == Phase.DRAINING) {
             controllers.forEach(ShardController::releaseShard);
             if (controllers.stream().allMatch(ShardController::isReleased)) {
@@ -173,10 +176,11 @@ public final class Coordinator {
         }
     }
 
-    private void checkShard(ShardController controller, boolean isSettled) {
+    private void checkShard(ShardController controller, boolean mayRebalance) {
         controller.checkRoot();
         controller.checkTakeover();
-        if (isSettled) {
+        controller.checkSilence();
+        if (mayRebalance) {
             controller.checkHandover();
         }
         if (controller.getWriteStallNanos() > WRITE_STALL_NANOS) {
@@ -190,7 +194,8 @@ public final class Coordinator {
             discoveryEndMillis = nowMillis;
         }
         boolean isSettled = nowMillis - discoveryEndMillis >= JOIN_DELAY_MILLIS
-                && (view.getStableMillis() >= SETTLE_MILLIS || nowMillis - lastSettledMillis >= MAX_SETTLE_MILLIS);
+                && (view.getMemberChanges().getStableMillis() >= SETTLE_MILLIS
+                        || nowMillis - lastSettledMillis >= MAX_SETTLE_MILLIS);
         if (isSettled) {
             lastSettledMillis = nowMillis;
         }
@@ -204,6 +209,7 @@ public final class Coordinator {
 
     private void updatePlacement() {
         placementVersion = view.getVersion();
+        isSuccessionFixed = view.getMemberChanges().isFailureRecent();
         // A joining node has a partial view, in which it would be a candidate for far too many shards.
         List<NodeDescriptor> eligibleNodes = view.getLiveMembers().stream()
                 .filter(member -> phase != Phase.JOINING && member.getState() == Member.State.ACTIVE)
@@ -215,19 +221,17 @@ public final class Coordinator {
                         .map(leader -> leader.getNode().getId())
                         .toList());
         List<NodeDescriptor> monitoredLeaders = new ArrayList<>();
-        Set<String> urgentIds = new HashSet<>();
+        List<NodeDescriptor> earlierCandidates = new ArrayList<>();
         for (int shard = 0; shard < controllers.size(); shard++) {
             ShardController controller = controllers.get(shard);
-            controller.applyAssignment(assignments.get(shard));
+            controller.applyAssignment(assignments.get(shard), isSuccessionFixed);
             NodeDescriptor leader = controller.getMonitoredLeader();
             if (leader != null) {
                 monitoredLeaders.add(leader);
-                if (controller.isStandby() || !view.isLive(leader.getId())) {
-                    urgentIds.add(leader.getId());
-                }
+                earlierCandidates.addAll(controller.getEarlierCandidates());
             }
         }
-        membership.monitorLeaders(monitoredLeaders, urgentIds);
+        membership.monitorNodes(monitoredLeaders, earlierCandidates);
         publishStatus(assignments);
     }
 
@@ -247,11 +251,12 @@ public final class Coordinator {
             liveIds.add(member.getNode().getId());
         }
         for (ShardLeader leader : leaders) {
-            ShardDescriptor.Builder shard =
-                    cluster.addShardsBuilder().setShard(leader.getShard()).setEpoch(leader.getEpoch());
+            ShardDescriptor.Builder shard = cluster.addShardsBuilder()
+                    .setShard(leader.getShard())
+                    .setEpoch(leader.getEpoch())
+                    .setLeaderAddress(leader.getNode().getAddress());
             if (liveIds.contains(leader.getNode().getId())) {
-                shard.setLeaderId(leader.getNode().getId())
-                        .setLeaderAddress(leader.getNode().getAddress());
+                shard.setLeaderId(leader.getNode().getId());
             }
             Placement.Assignment assignment = assignments.get(leader.getShard());
             NodeDescriptor standby =

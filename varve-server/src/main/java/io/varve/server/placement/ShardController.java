@@ -1,6 +1,5 @@
 package io.varve.server.placement;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.varve.engine.shard.Leadership;
 import io.varve.engine.shard.Shard;
@@ -36,7 +35,6 @@ final class ShardController {
     private static final long TAKEOVER_TIMEOUT_MILLIS = 2000;
     private static final long LOST_ROOT_INTERVAL_MILLIS = 100;
     private static final long PARTITION_ROOT_INTERVAL_MILLIS = 500;
-    private static final int NO_RANK = -1;
 
     private enum State {
         NOT_LEADING,
@@ -52,6 +50,7 @@ final class ShardController {
     private final int index;
     private final Shard shard;
     private final ShardRoute route;
+    private final Succession succession;
     private final Backoff takeoverBackoff;
     private final Backoff handoverBackoff;
 
@@ -61,11 +60,11 @@ final class ShardController {
     private volatile CompletableFuture<Void> pendingUpdates = CompletableFuture.completedFuture(null);
 
     private State state = State.NOT_LEADING;
-    private Placement.Assignment assignment = new Placement.Assignment(List.of(), false);
     private CompletableFuture<Void> takeover = CompletableFuture.completedFuture(null);
     private @Nullable NodeDescriptor preparingTarget;
     private ShardLeader leader;
-    private int rank = NO_RANK;
+    private boolean isLeaderSilent;
+    private boolean isTakeoverExpected;
     private long leaderChangeMillis;
     /** When the last read of root ended, or the maximum value while one is running. */
     private long lastRootReadMillis;
@@ -90,6 +89,7 @@ final class ShardController {
         this.membership = membership;
         this.standbyChannel = standbyChannel;
         this.index = index;
+        succession = new Succession(view, membership);
         takeoverBackoff = new Backoff(loop, TAKEOVER_BACKOFF_MILLIS);
         handoverBackoff = new Backoff(loop, HANDOVER_BACKOFF_MILLIS);
         leader = view.getLeader(index);
@@ -105,15 +105,15 @@ final class ShardController {
     /** Returns the leader that this node must probe as a candidate, if any. */
     @Nullable
     NodeDescriptor getMonitoredLeader() {
-        return rank == NO_RANK || leader.getEpoch() == 0 ? null : leader.getNode();
+        return succession.isCandidate() && leader.getEpoch() > 0 ? leader.getNode() : null;
+    }
+
+    List<NodeDescriptor> getEarlierCandidates() {
+        return succession.getEarlierCandidates();
     }
 
     LeadershipCounts getCounts() {
         return new LeadershipCounts(takeoverCount, failoverCount, lossCount);
-    }
-
-    boolean isStandby() {
-        return rank == 0;
     }
 
     boolean isReleased() {
@@ -124,16 +124,15 @@ final class ShardController {
         return state == State.LEADING ? shard.getStatus().writeStallNanos() : 0;
     }
 
-    /** Adopts the view's leader and {@code newAssignment}, which was computed from the same view. */
-    void applyAssignment(Placement.Assignment newAssignment) {
+    /** Adopts the view's leader and {@code assignment}, which was computed from the same view. */
+    void applyAssignment(Placement.Assignment assignment, boolean isSuccessionFixed) {
         adoptLeader();
-        assignment = newAssignment;
-        int previousRank = rank;
-        rank = Iterables.indexOf(assignment.candidates(), view::isSelf);
-        if (previousRank == NO_RANK) {
+        if (!succession.isCandidate()) {
             lastHealthyMillis = loop.getUptimeMillis();
         }
-        if (rank == 0 && previousRank != 0) {
+        boolean wasStandby = succession.isStandby();
+        succession.applyAssignment(leader, assignment, isSuccessionFixed);
+        if (succession.isStandby() && !wasStandby) {
             if (leader.getEpoch() == 0) {
                 readRoot();
             } else if (view.isLive(leader.getNode().getId())) {
@@ -145,7 +144,7 @@ final class ShardController {
     }
 
     private void warmUpIfStandby() {
-        if (isStandby()) {
+        if (succession.isStandby()) {
             warmUp(ignored -> {});
         }
     }
@@ -162,7 +161,9 @@ final class ShardController {
             return;
         }
         shard.observeEpoch(leader.getEpoch());
-        if (view.isSelf(previous.getNode()) && previous.getEpoch() != releasedEpoch) {
+        if (previous.getEpoch() != releasedEpoch
+                && (view.isSelf(previous.getNode())
+                        || membership.isSilent(leader.getNode().getId()))) {
             membership.addCompetitor(leader.getNode().getId());
         }
         recordLoss();
@@ -195,6 +196,18 @@ final class ShardController {
         });
     }
 
+    /** While the leader is silent, routes reads around it and lets its successor catch up before the takeover. */
+    void checkSilence() {
+        if (isLeaderSilent || membership.isSilent(leader.getNode().getId())) {
+            publishRoute();
+        }
+        boolean wasExpected = isTakeoverExpected;
+        isTakeoverExpected = isLeaderSilent && succession.isCandidate() && succession.getEffectiveRank() == 0;
+        if (isTakeoverExpected && !wasExpected && state == State.NOT_LEADING) {
+            warmUp(ignored -> {});
+        }
+    }
+
     /** Starts a takeover if the shard needs a leader and it is this node's turn. */
     void checkTakeover() {
         if (state != State.NOT_LEADING) {
@@ -203,10 +216,10 @@ final class ShardController {
         long nowMillis = loop.getUptimeMillis();
         // After a failed handover or an abandoned takeover, root names this node, and no other node suspects it.
         boolean isDue = view.isSelf(leader.getNode());
-        if (rank != NO_RANK
+        if (succession.isCandidate()
                 && (leader.getEpoch() == 0
                         || membership.hasFailed(leader.getNode().getId(), leaderChangeMillis))) {
-            isDue |= nowMillis - lastHealthyMillis >= rank * RANK_DELAY_MILLIS;
+            isDue |= nowMillis - lastHealthyMillis >= succession.getEffectiveRank() * RANK_DELAY_MILLIS;
         } else {
             lastHealthyMillis = nowMillis;
         }
@@ -266,7 +279,7 @@ final class ShardController {
 
     /** Advances the shutdown: hands the shard over, or only steps down if no node can take it. */
     void releaseShard() {
-        if (state == State.LEADING && assignment.candidates().isEmpty()) {
+        if (state == State.LEADING && succession.getStandby() == null) {
             setState(State.HANDING_OVER);
             loop.awaitResult("step down from shard " + index, shard.stepDown(), ignored -> setState(State.NOT_LEADING));
         } else {
@@ -275,9 +288,7 @@ final class ShardController {
     }
 
     private @Nullable NodeDescriptor getHandoverTarget() {
-        return state == State.LEADING && assignment.isMoveDue()
-                ? Iterables.getFirst(assignment.candidates(), null)
-                : null;
+        return state == State.LEADING && succession.isMoveDue() ? succession.getStandby() : null;
     }
 
     private void prepareHandover() {
@@ -345,17 +356,24 @@ final class ShardController {
 
     private void publishRoute() {
         if (state != State.HANDING_OVER) {
-            updateReceiver = rank == 0 ? null : Iterables.getFirst(assignment.candidates(), null);
+            updateReceiver = succession.isStandby() ? null : succession.getStandby();
         }
-        NodeDescriptor standby = Iterables.getFirst(assignment.candidates(), null);
-        route.setStandbyAddress(standby == null || rank == 0 || state != State.NOT_LEADING ? "" : standby.getAddress());
+        String leaderId = leader.getNode().getId();
+        isLeaderSilent = membership.isSilent(leaderId);
+        route.setReadFallback(new ShardRoute.ReadFallback(
+                succession
+                        .findRemoteSuccessor()
+                        .filter(ignored -> state == State.NOT_LEADING)
+                        .map(NodeDescriptor::getAddress)
+                        .orElse(""),
+                isLeaderSilent));
         String address = leader.getNode().getAddress();
         if (state == State.LEADING || state == State.TAKING_OVER) {
             route.setDestination(Destination.LOCAL);
         } else if (leader.getEpoch() == 0 || address.equals(view.getSelf().getAddress())) {
             route.setDestination(Destination.UNKNOWN);
         } else {
-            route.setDestination(new Destination(false, address, leader.getEpoch()));
+            route.setDestination(new Destination(false, address, leader.getEpoch(), membership.isCutOff(leaderId)));
         }
     }
 

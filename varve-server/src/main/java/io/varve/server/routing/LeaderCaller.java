@@ -52,7 +52,7 @@ final class LeaderCaller {
     private CompletableFuture<Response> callUntil(ShardRoute route, Request request, long deadlineNanos) {
         Destination destination = route.getDestination();
         return sendAttempt(route, destination, request).thenCompose(response -> {
-            if (!isUndelivered(response) || environment.nanoTime() - deadlineNanos >= 0) {
+            if (!isUndelivered(response) || destination.isCutOff() || environment.nanoTime() - deadlineNanos >= 0) {
                 return CompletableFuture.completedFuture(response);
             }
             CompletableFuture<Void> wakeup = new CompletableFuture<>();
@@ -80,10 +80,7 @@ final class LeaderCaller {
 
     /** Asks the standby at {@code address} to answer a read from its copy of the log. */
     CompletableFuture<Response> readFromStandby(String address, Request request) {
-        Request forwarded = request.toBuilder()
-                .setInternal(InternalContext.newBuilder().setForStandby(true))
-                .build();
-        return transport.send(address, forwarded, STANDBY_TIMEOUT_NANOS);
+        return transport.send(address, markForwarded(request), STANDBY_TIMEOUT_NANOS);
     }
 
     /** Makes exactly one attempt. */
@@ -95,24 +92,30 @@ final class LeaderCaller {
             return CompletableFuture.completedFuture(
                     Failures.newResponse(FailureCode.NOT_LEADER, "Shard " + route.getIndex() + " has no leader"));
         }
-        Request forwarded = request.hasInternal()
-                ? request
-                : request.toBuilder()
-                        .setInternal(InternalContext.getDefaultInstance())
-                        .build();
+        if (destination.isCutOff()) {
+            return CompletableFuture.completedFuture(Failures.newResponse(
+                    FailureCode.NOT_LEADER,
+                    "This node cannot reach " + destination.address() + ", which leads shard " + route.getIndex()));
+        }
         CompletableFuture<Response> result = new CompletableFuture<>();
         // A paused leader never answers, so its replacement ends the attempt.
         Cancellable listener = route.awaitChange(
                 destination,
                 () -> eventLoop.execute(() -> result.complete(Failures.newResponse(
                         FailureCode.LEADERSHIP_LOST,
-                        "The leader of shard " + route.getIndex() + " was replaced before it answered"))));
-        CompletableFuture<Response> call = transport.send(destination.address(), forwarded, FORWARD_TIMEOUT_NANOS);
+                        "The leader of shard " + route.getIndex() + " was replaced or cut off before it answered"))));
+        CompletableFuture<Response> call = transport.send(destination.address(), markForwarded(request), FORWARD_TIMEOUT_NANOS);
         result.thenRun(() -> transport.cancelIfUnsent(call));
         call.thenAccept(response -> {
             listener.cancel();
             result.complete(response);
         });
         return result;
+    }
+
+    private static Request markForwarded(Request request) {
+        return request.hasInternal()
+                ? request
+                : request.toBuilder().setInternal(InternalContext.getDefaultInstance()).build();
     }
 }

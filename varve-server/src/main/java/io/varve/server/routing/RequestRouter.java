@@ -3,14 +3,12 @@ package io.varve.server.routing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.block.BlockStore;
-import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
-import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
@@ -21,24 +19,18 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableChange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Answers validated shard requests: locally, through the leader or from the store. Thread-safe. */
 public final class RequestRouter {
     private static final int MAX_UPLOAD_COUNT = 3;
     private static final long RESERVED_BYTES = 16 << 20;
-    /** A client may have waited for the leader already before it sent the read to this node. */
-    private static final long REMOTE_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** A local leader reads the same store, so a hedge helps only while its writes stall. */
-    private static final long LOCAL_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** The standby needs two store round trips. */
-    private static final long STANDBY_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private final List<ShardRoute> routes;
     private final Environment environment;
     private final EventLoop eventLoop;
     private final LeaderCaller leaderCaller;
+    private final ReadRouter readRouter;
     private final BlockStore blockStore;
     private final BlockReader blockReader;
     /** Covers requests that are compressed, uploaded, held or forwarded. A local shard has its own admission. */
@@ -60,6 +52,7 @@ public final class RequestRouter {
         environment = context.store().getEnvironment();
         eventLoop = environment.newEventLoop();
         leaderCaller = new LeaderCaller(environment, transport);
+        readRouter = new ReadRouter(eventLoop, leaderCaller);
         blockStore = new BlockStore(context.store());
         blockReader = new BlockReader(blockStore, blockCacheBytes, maxPendingBytes);
         budget = new ByteBudget("requests in progress", maxPendingBytes);
@@ -103,18 +96,18 @@ public final class RequestRouter {
                                     unprepared -> prepareAndSend(route, unprepared),
                                     environment.getBackgroundExecutor()));
         }
+        boolean isRead = Requests.getKind(request) == Requests.Kind.READ;
         if (request.hasInternal()) {
-            Shard shard = route.getShard();
-            return request.getInternal().getForStandby() && !shard.getStatus().isLeader()
-                    ? shard.readFromStore(request)
-                    : shard.executeAsLeader(request);
+            return isRead
+                    ? readRouter.readLocally(route, request)
+                    : route.getShard().executeAsLeader(request);
         }
-        if (Requests.getKind(request) == Requests.Kind.READ) {
+        if (isRead) {
             return budget.runOperation(
                     request.getSerializedSize(),
                     () -> blockReader.resolveRead(
                             route.getIndex(),
-                            sendRead(route, request),
+                            readRouter.sendRead(route, request),
                             () -> route.getShard().readFromStore(request)));
         }
         if (Requests.hasReservedCapacity(request)) {
@@ -135,36 +128,6 @@ public final class RequestRouter {
                     ? budget.runOperation(request.getSerializedSize(), () -> uploadAndSend(route, request, 1))
                     : CompletableFuture.completedFuture(response);
         });
-    }
-
-    private CompletableFuture<Response> sendRead(ShardRoute route, Request request) {
-        Destination destination = route.getDestination();
-        // During its own takeover a node has no leader to wait for (P5).
-        long localDelayNanos = route.getShard().getStatus().isLeader() ? LOCAL_HEDGE_DELAY_NANOS : 0;
-        HedgedRead read = new HedgedRead(() -> readWithoutLeader(route, request));
-        CompletableFuture<Response> leaderResponse = leaderCaller.sendAttempt(route, destination, request);
-        if (request.hasReadBlock() && destination.isRemote()) {
-            // Every node gets block reads, so hedging around busy leaders would make every node replay every log.
-            Cancellable probeTimer = eventLoop.schedule(
-                    REMOTE_HEDGE_DELAY_NANOS / 4,
-                    () -> leaderCaller.probeLeader(destination.address()).thenAccept(read::recordProbeResult));
-            leaderResponse.thenRun(probeTimer::cancel);
-        }
-        return read.awaitResponse(
-                leaderResponse,
-                eventLoop,
-                Requests.getWaitNanos(request) + (destination.isLocal() ? localDelayNanos : REMOTE_HEDGE_DELAY_NANOS));
-    }
-
-    /** Prefers the standby, because any other node must first read the log since the checkpoint. */
-    private CompletableFuture<Response> readWithoutLeader(ShardRoute route, Request request) {
-        String standbyAddress = route.getStandbyAddress();
-        if (standbyAddress.isEmpty()) {
-            return route.getShard().readFromStore(request);
-        }
-        return new HedgedRead(() -> route.getShard().readFromStore(request))
-                .awaitResponse(
-                        leaderCaller.readFromStandby(standbyAddress, request), eventLoop, STANDBY_HEDGE_DELAY_NANOS);
     }
 
     private CompletableFuture<Response> prepareAndSend(ShardRoute route, Request request) {

@@ -8,11 +8,19 @@ import java.util.Set;
 
 /** The current destination of one shard, and the requests that wait for it to change. Thread-safe. */
 public final class ShardRoute {
+    /**
+     * How reads are answered without the leader.
+     *
+     * @param standbyAddress is empty if no standby responds, or if this node has a current copy of the log itself
+     * @param isLeaderSilent whether a probe of the leader is overdue, so that reads should not wait for it
+     */
+    public record ReadFallback(String standbyAddress, boolean isLeaderSilent) {}
+
     private final int index;
     private final Shard shard;
     private final Set<Runnable> listeners = new LinkedHashSet<>();
     private volatile Destination destination = Destination.UNKNOWN;
-    private volatile String standbyAddress = "";
+    private volatile ReadFallback readFallback = new ReadFallback("", false);
 
     public ShardRoute(int index, Shard shard) {
         this.index = index;
@@ -31,13 +39,12 @@ public final class ShardRoute {
         return destination;
     }
 
-    String getStandbyAddress() {
-        return standbyAddress;
+    ReadFallback getReadFallback() {
+        return readFallback;
     }
 
-    /** {@code address} is empty if there is no standby, or if this node has a current copy of the log itself. */
-    public void setStandbyAddress(String address) {
-        standbyAddress = address;
+    public void setReadFallback(ReadFallback fallback) {
+        readFallback = fallback;
     }
 
     public void setDestination(Destination newDestination) {
