@@ -104,7 +104,8 @@ final class LeaderCaller {
                 () -> eventLoop.execute(() -> result.complete(Failures.newResponse(
                         FailureCode.LEADERSHIP_LOST,
                         "The leader of shard " + route.getIndex() + " was replaced or cut off before it answered"))));
-        CompletableFuture<Response> call = transport.send(destination.address(), markForwarded(request), FORWARD_TIMEOUT_NANOS);
+        CompletableFuture<Response> call =
+                transport.send(destination.address(), markForwarded(request), FORWARD_TIMEOUT_NANOS);
         result.thenRun(() -> transport.cancelIfUnsent(call));
         call.thenAccept(response -> {
             listener.cancel();
@@ -116,6 +117,8 @@ final class LeaderCaller {
     private static Request markForwarded(Request request) {
         return request.hasInternal()
                 ? request
-                : request.toBuilder().setInternal(InternalContext.getDefaultInstance()).build();
+                : request.toBuilder()
+                        .setInternal(InternalContext.getDefaultInstance())
+                        .build();
     }
 }
