@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** A store in virtual time that only delays and counts conditional writes. */
 final class ModelledStore implements ObjectStore {
@@ -26,7 +28,9 @@ final class ModelledStore implements ObjectStore {
     enum Condition {
         INDEPENDENT,
         SLOW_PERIODS,
-        OVERLAP_CONFLICTS
+        OVERLAP_CONFLICTS,
+        /** A write takes effect in the last tenth of its latency, not at a uniformly distributed instant. */
+        LATE_EFFECT
     }
 
     private final VirtualEnvironment environment;
@@ -34,6 +38,7 @@ final class ModelledStore implements ObjectStore {
     private final Condition condition;
     private final Map<String, KeyState> keys = new HashMap<>();
     long writeCount;
+    long readCount;
     long byteCount;
 
     ModelledStore(VirtualEnvironment environment, LatencyModel latency, Condition condition) {
@@ -43,9 +48,13 @@ final class ModelledStore implements ObjectStore {
     }
 
     long sampleNanos(Operation operation, long size) {
+        return sampleNanos(operation, size, environment.getRandom());
+    }
+
+    private long sampleNanos(Operation operation, long size, RandomGenerator random) {
         boolean isSlow =
                 condition == Condition.SLOW_PERIODS && environment.nanoTime() % SLOW_CYCLE_NANOS < SLOW_PERIOD_NANOS;
-        return latency.sampleNanos(operation, size, 0, environment.getRandom()) * (isSlow ? SLOW_MULTIPLIER : 1);
+        return latency.sampleNanos(operation, size, 0, random) * (isSlow ? SLOW_MULTIPLIER : 1);
     }
 
     @Override
@@ -55,7 +64,8 @@ final class ModelledStore implements ObjectStore {
         KeyState state = keys.computeIfAbsent(key, ignored -> new KeyState());
         boolean isConflict = state.attemptCount++ > 0 && condition == Condition.OVERLAP_CONFLICTS;
         long latencyNanos = sampleNanos(Operation.PUT, bytes.remaining());
-        long effectNanos = environment.getRandom().nextLong(latencyNanos + 1);
+        long minEffectNanos = condition == Condition.LATE_EFFECT ? latencyNanos * 9 / 10 : 0;
+        long effectNanos = environment.getRandom().nextLong(minEffectNanos, latencyNanos + 1);
         CompletableFuture<WriteResult> reply = new CompletableFuture<>();
         environment.schedule(effectNanos, () -> {
             WriteResult result =
@@ -71,14 +81,23 @@ final class ModelledStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        Optional<StoredObject> object = Optional.ofNullable(keys.get(key))
-                .map(state -> state.bytes)
-                .map(bytes -> {
-                    int start = (int) range.getStart(bytes.remaining());
-                    return new StoredObject(bytes.slice(start, bytes.remaining() - start), key, bytes.remaining());
-                });
+        readCount++;
+        // Like the simulator, it derives both latencies from the same draws and reads within the shorter one.
+        long seed = environment.getRandom().nextLong();
+        long absentNanos = sampleNanos(Operation.HEAD, 0, new SplittableRandom(seed));
+        long presentNanos = sampleNanos(Operation.GET, 0, new SplittableRandom(seed));
+        long effectNanos = environment.getRandom().nextLong(absentNanos + 1);
         CompletableFuture<Optional<StoredObject>> reply = new CompletableFuture<>();
-        environment.schedule(sampleNanos(Operation.GET, 0), () -> reply.complete(object));
+        environment.schedule(effectNanos, () -> {
+            Optional<StoredObject> object = Optional.ofNullable(keys.get(key))
+                    .map(state -> state.bytes)
+                    .map(bytes -> {
+                        int start = (int) range.getStart(bytes.remaining());
+                        return new StoredObject(bytes.slice(start, bytes.remaining() - start), key, bytes.remaining());
+                    });
+            environment.schedule(
+                    (object.isPresent() ? presentNanos : absentNanos) - effectNanos, () -> reply.complete(object));
+        });
         return reply;
     }
 

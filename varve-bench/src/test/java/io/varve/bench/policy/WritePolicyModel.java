@@ -92,16 +92,18 @@ public final class WritePolicyModel implements LogWriter.Listener {
         commitNanos.reset();
         referenceNanos.reset();
         store.writeCount = 0;
+        store.readCount = 0;
         store.byteCount = 0;
         environment.runFor(duration);
         double commitCount = (double) commitNanos.getTotalCount();
         System.out.printf(
-                "p50 %.1f  p99 %.1f  p99.9 %.1f  put_p99 %.1f  writes/commit %.3f  bytes/payload %.2f%n",
+                "p50 %.1f  p99 %.1f  p99.9 %.1f  put_p99 %.1f  writes/commit %.3f  reads/commit %.3f  bytes/payload %.2f%n",
                 commitNanos.getValueAtPercentile(50) / 1e6,
                 commitNanos.getValueAtPercentile(99) / 1e6,
                 commitNanos.getValueAtPercentile(99.9) / 1e6,
                 referenceNanos.getValueAtPercentile(99) / 1e6,
                 store.writeCount / commitCount,
+                store.readCount / commitCount,
                 store.byteCount / commitCount / block.size());
     }
 

@@ -1,6 +1,9 @@
 package io.varve.engine.store;
 
+import com.google.common.primitives.Doubles;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -30,11 +33,21 @@ public final class HedgePolicy {
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** The share of first read-backs that should miss. Each miss of a bulk write costs a hedge and its bytes. */
+    private static final double READ_BACK_MISS_SHARE = 0.21;
+
+    private static final double MIN_READ_BACK_FACTOR = 0.1;
+    private static final double MAX_READ_BACK_FACTOR = 2;
+    private static final double READ_BACK_FACTOR_STEP = 0.05;
+
     private final List<LatencyWindow> readLatencies = newWindows();
     private final List<LatencyWindow> writeLatencies = newWindows();
 
     /** The number of hedges that may start. Only completed operations add to it, so an outage stops hedging. */
     private double credit = MAX_CREDIT;
+
+    /** For each urgency, the delay of a write's first read-back, as a multiple of the median latency of its size. */
+    private final Map<Urgency, Double> readBackFactors = new EnumMap<>(Urgency.class);
 
     private volatile double conflictRate;
     private long futileHedgeCount;
@@ -86,9 +99,27 @@ public final class HedgePolicy {
         if (attemptCount < urgency.copyCount && latencies.getQuantileNanos(0.5) > MIN_HEDGE_DELAY_NANOS) {
             return 0;
         }
-        return Math.max(
-                MIN_HEDGE_DELAY_NANOS,
-                latencies.getQuantileNanos(attemptCount > urgency.copyCount ? 0.5 : urgency.hedgeQuantile));
+        return Math.max(MIN_HEDGE_DELAY_NANOS, latencies.getQuantileNanos(urgency.hedgeQuantile));
+    }
+
+    /** Returns the delay of a write's first {@link ReadBack}, or 0 if it gets none. */
+    synchronized long getReadBackDelayNanos(RequestClass request) {
+        long medianNanos = getWindow(request).getQuantileNanos(0.5);
+        if (!request.urgency().isCritical() || medianNanos <= MIN_HEDGE_DELAY_NANOS || credit < 0) {
+            return 0;
+        }
+        return (long) (medianNanos * getReadBackFactor(request.urgency()));
+    }
+
+    /** Records the result of a first read-back. The delay converges to that of {@link #READ_BACK_MISS_SHARE}. */
+    synchronized void recordReadBack(Urgency urgency, boolean isVisible) {
+        double factor =
+                getReadBackFactor(urgency) * (1 + READ_BACK_FACTOR_STEP * ((isVisible ? 0 : 1) - READ_BACK_MISS_SHARE));
+        readBackFactors.put(urgency, Doubles.constrainToRange(factor, MIN_READ_BACK_FACTOR, MAX_READ_BACK_FACTOR));
+    }
+
+    private double getReadBackFactor(Urgency urgency) {
+        return readBackFactors.getOrDefault(urgency, 1.0 / urgency.copyCount);
     }
 
     /** Returns how long an attempt may stay unanswered before it is repeated even without credit. */

@@ -15,7 +15,7 @@ abstract class StoreOperation<T> {
     private static final int MAX_OUTSTANDING_ATTEMPTS = 6;
 
     final StoreClient client;
-    private final HedgePolicy.RequestClass requestClass;
+    final HedgePolicy.RequestClass requestClass;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private Cancellable timer = () -> {};
     private int attemptCount;
@@ -103,10 +103,17 @@ abstract class StoreOperation<T> {
         }
     }
 
-    private void startHedge() {
-        if (client.getHedgePolicy().tryAcquireHedge(requestClass)) {
+    /** Starts one more attempt if the hedge budget allows it. */
+    final boolean tryStartHedge() {
+        boolean isAllowed = client.getHedgePolicy().tryAcquireHedge(requestClass);
+        if (isAllowed) {
             startAttempt();
-        } else {
+        }
+        return isAllowed;
+    }
+
+    private void startHedge() {
+        if (!tryStartHedge()) {
             setTimer(client.getHedgePolicy().getStallTimeoutNanos(requestClass, attemptCount), this::startAttempt);
         }
     }

@@ -7,7 +7,7 @@ public enum Urgency {
     /** A few commits wait, so each bears more of the cost of a copy. */
     CRITICAL_SPARSE(2, 0.7, 0.3),
     /** Commits wait, but there are too many bytes to send twice as a rule. */
-    CRITICAL_BULK(1, 0.78, 0.28),
+    CRITICAL_BULK(1, 0.8, 0.28),
     /** One request waits. */
     FOREGROUND(1, 0.95, 0.1),
     /** No request waits, so only a stalled attempt is repeated. */
@@ -26,5 +26,10 @@ public enum Urgency {
         this.copyCount = copyCount;
         this.hedgeQuantile = hedgeQuantile;
         this.hedgeShare = hedgeShare;
+    }
+
+    /** Returns whether commits wait for the operation, in which case a write gets a {@link ReadBack}. */
+    boolean isCritical() {
+        return this != FOREGROUND && this != BACKGROUND;
     }
 }

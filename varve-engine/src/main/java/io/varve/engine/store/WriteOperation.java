@@ -7,6 +7,7 @@ import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final String key;
     private final @Nullable String expectedToken;
     private final ByteBuffer bytes;
+    private final ReadBack readBack = new ReadBack(this, this::confirmByRead);
     private @Nullable StoredObject previousWinner;
 
     WriteOperation(StoreClient client, String key, @Nullable String expectedToken, ByteBuffer bytes, Urgency urgency) {
@@ -37,6 +39,19 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         awaitReply(
                 expectedToken == null ? store.putIfAbsent(key, bytes) : store.compareAndSwap(key, expectedToken, bytes),
                 reply -> handleReply(reply, startNanos, isHedge));
+        readBack.recordAttempt(startNanos);
+    }
+
+    /** Completes the operation if the key holds its bytes. The result is whether any write has taken effect. */
+    private CompletableFuture<Boolean> confirmByRead() {
+        return readSuffix()
+                .thenApplyAsync(
+                        stored -> {
+                            Optional<StoredObject> winner = stored.filter(this::isWinner);
+                            winner.filter(this::isOwn).ifPresent(own -> completeOperation(Optional.of(own.token())));
+                            return winner.isPresent();
+                        },
+                        client.getEventLoop());
     }
 
     private void handleReply(WriteResult reply, long startNanos, boolean isHedge) {
@@ -62,18 +77,30 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
 
     private void readWinner() {
         if (!isDone()) {
-            awaitReply(client.getStore().get(key, new ByteRange.Suffix(COMPARED_SUFFIX_BYTES)), this::compareWinner);
+            awaitReply(readSuffix(), this::compareWinner);
         }
     }
 
+    private CompletableFuture<Optional<StoredObject>> readSuffix() {
+        return client.getStore().get(key, new ByteRange.Suffix(COMPARED_SUFFIX_BYTES));
+    }
+
+    private boolean isWinner(StoredObject stored) {
+        return !stored.token().equals(expectedToken);
+    }
+
+    private boolean isOwn(StoredObject winner) {
+        int suffixSize = Math.min(COMPARED_SUFFIX_BYTES, bytes.remaining());
+        return winner.objectSize() == bytes.remaining()
+                && winner.bytes().equals(bytes.slice(bytes.limit() - suffixSize, suffixSize));
+    }
+
     private void compareWinner(Optional<StoredObject> stored) {
-        if (stored.isEmpty() || stored.get().token().equals(expectedToken)) {
+        if (stored.isEmpty() || !isWinner(stored.get())) {
             throw new StorageException("The condition on '" + key + "' failed without a winner", null);
         }
         StoredObject winner = stored.get();
-        int suffixSize = Math.min(COMPARED_SUFFIX_BYTES, bytes.remaining());
-        if (winner.objectSize() == bytes.remaining()
-                && winner.bytes().equals(bytes.slice(bytes.limit() - suffixSize, suffixSize))) {
+        if (isOwn(winner)) {
             completeOperation(Optional.of(winner.token()));
         } else if (winner.objectSize() != bytes.remaining() || winner.equals(previousWinner)) {
             completeOperation(Optional.empty());
