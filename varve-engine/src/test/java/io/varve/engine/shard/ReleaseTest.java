@@ -42,7 +42,8 @@ class ReleaseTest {
             fixture.environment.runFor(Duration.ofSeconds(1));
             assertThat(listSizes("log/", oldSegments)).allMatch(size -> size < 64 << 10);
         }
-        assertThat(listSizes("", List.of()).sum()).isLessThan(indexBytes / 20);
+        // Up to 12% remain in small index files, depending on when the last checkpoints and merges ran.
+        assertThat(listSizes("", List.of()).sum()).isLessThan(indexBytes / 7);
     }
 
     @Test

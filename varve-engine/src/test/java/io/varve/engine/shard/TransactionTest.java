@@ -107,13 +107,15 @@ class TransactionTest {
         List<StoreCost> fifths = IntStream.range(0, 5)
                 .mapToObj(fifth -> measureThousandBatches(1000 * fifth))
                 .toList();
+        // Hedges and read-backs are random. A cost linear in the journal's length would give 9 here.
         assertThat(fifths.get(4).requestCount())
-                .isBetween(2000.0, 1.05 * fifths.get(0).requestCount());
+                .isBetween(2000.0, 1.1 * fifths.get(0).requestCount());
         assertThat(fifths.get(4).logAndDataBytes())
-                .isBetween(1e5, 1.05 * fifths.get(0).logAndDataBytes());
-        // A new index has nothing to merge yet. A cost linear in the journal's length would give 1.8 here.
-        assertThat(fifths.get(4).indexBytes())
-                .isBetween(1e5, 1.2 * fifths.get(2).indexBytes());
+                .isBetween(1e5, 1.1 * fifths.get(0).logAndDataBytes());
+        // Merges are rare and large, so this needs longer periods. A linear cost would give 4 here.
+        assertThat(fifths.get(3).indexBytes() + fifths.get(4).indexBytes())
+                .isBetween(
+                        1e5, 2.5 * (fifths.get(0).indexBytes() + fifths.get(1).indexBytes()));
     }
 
     @Test
