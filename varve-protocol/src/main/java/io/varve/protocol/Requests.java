@@ -28,6 +28,11 @@ public final class Requests {
         NODE
     }
 
+    /** The approximate size of a block's index entry, without its metadata. */
+    private static final int BLOCK_ENTRY_BYTES = 128;
+
+    private static final int MAX_INLINE_ENTRY_BYTES = 256 << 10;
+
     private Requests() {}
 
     public static Kind getKind(Request request) {
@@ -54,9 +59,23 @@ public final class Requests {
         return request.hasResolve() || request.hasRenewTransaction() || request.hasAbortTransaction();
     }
 
-    /** Returns whether the blocks of {@code request} may travel in a log segment. Staged blocks never do. */
+    /**
+     * Returns whether the blocks of {@code request} may travel in a log segment. Staged blocks never do, and neither do
+     * blocks whose index entries are too large for one decision.
+     */
     public static boolean fitsInline(Request request, long inlineCommitBytes) {
-        return countBlockBytes(request) <= (request.hasStageBatch() ? 0 : inlineCommitBytes);
+        long blockBytes = 0;
+        long entryBytes = 0;
+        for (TableChange change : getChanges(request)) {
+            for (NewBlock block : change.getAddedBlocksList()) {
+                blockBytes += block.getData().size();
+                entryBytes += BLOCK_ENTRY_BYTES + block.getMetadata().size();
+            }
+        }
+        return blockBytes == 0
+                || (!request.hasStageBatch()
+                        && blockBytes <= inlineCommitBytes
+                        && entryBytes <= MAX_INLINE_ENTRY_BYTES);
     }
 
     /** Returns the shard of {@code database}. The function is part of the storage format. */

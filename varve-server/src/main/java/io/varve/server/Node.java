@@ -37,6 +37,7 @@ import java.util.function.Supplier;
 public final class Node implements RequestHandler {
     private static final int MAX_STARTUP_ATTEMPT_COUNT = 10;
     private static final long STARTUP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long MAX_MEMORY_TABLE_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final long IDLE_POLL_MILLIS = 10;
     private static final long IDLE_TIMEOUT_MILLIS = 1000;
 
@@ -68,7 +69,8 @@ public final class Node implements RequestHandler {
                 options.engineOptions(),
                 id,
                 runtime.address(),
-                new AtomicLong(options.pendingRequestBytes()));
+                new AtomicLong(options.pendingRequestBytes()),
+                new AtomicLong(MAX_MEMORY_TABLE_BYTES));
         NodeDescriptor self = NodeDescriptor.newBuilder()
                 .setId(id)
                 .setAddress(runtime.address())

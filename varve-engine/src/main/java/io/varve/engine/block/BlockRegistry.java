@@ -1,5 +1,6 @@
 package io.varve.engine.block;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.ObjectEntry;
 import io.varve.engine.index.Family;
@@ -19,6 +20,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.UploadedObject;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** Records which objects hold referenced blocks. An object without an entry may be reclaimed (R14). */
@@ -28,18 +30,18 @@ public final class BlockRegistry {
     private BlockRegistry() {}
 
     /** Takes over the inline or uploaded blocks of {@code request}, and returns their locations in order. */
-    public static List<BlockLocation> registerBlocks(Decision decision, Request request) {
+    public static Iterator<BlockLocation> registerBlocks(Decision decision, Request request) {
         List<BlockLocation> locations = new ArrayList<>();
         if (request.getInternal().getUploadsCount() > 0) {
             request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload, List.of()));
-            return locateBlocks(request.getInternal().getUploadsList());
+            return locateBlocksFrom(request.getInternal().getUploadsList(), 0);
         }
         for (TableChange change : Requests.getChanges(request)) {
             for (NewBlock block : change.getAddedBlocksList()) {
                 locations.add(decision.addInlineBlock(block.getData()));
             }
         }
-        return locations;
+        return locations.iterator();
     }
 
     /** Registers the segment {@code name}. {@code checksumSum} is the sum of the CRC-32C values of its blocks. */
@@ -84,6 +86,21 @@ public final class BlockRegistry {
                 .addAllRelocationKeys(relocationKeys)
                 .build();
         OBJECTS.put(decision.getBatch(), Keys.encode(upload.getObject()), entry);
+    }
+
+    /** Returns the locations of the blocks that {@code uploads} hold, lazily and without the first {@code skipCount}. */
+    public static Iterator<BlockLocation> locateBlocksFrom(List<UploadedObject> uploads, int skipCount) {
+        int uploadIndex = 0;
+        int blockIndex = skipCount;
+        while (uploadIndex < uploads.size()
+                && blockIndex >= uploads.get(uploadIndex).getBlockSizesCount()) {
+            blockIndex -= uploads.get(uploadIndex++).getBlockSizesCount();
+        }
+        Iterator<BlockLocation> locations = Iterators.concat(Iterators.transform(
+                uploads.listIterator(uploadIndex),
+                upload -> locateBlocks(List.of(upload)).iterator()));
+        Iterators.advance(locations, blockIndex);
+        return locations;
     }
 
     /** Returns the locations of the blocks that {@code uploads} hold, in order. */

@@ -26,6 +26,9 @@ import java.util.concurrent.TimeUnit;
 public final class BlockStore {
     private static final long UPLOAD_TIMEOUT_SECONDS = 20;
 
+    /** Releasing or checking one block reads the index entry of its object, which lists all of them. */
+    private static final int MAX_BLOCKS_PER_OBJECT = 1000;
+
     private final StoreClient store;
 
     public BlockStore(StoreClient store) {
@@ -37,6 +40,14 @@ public final class BlockStore {
      * does so, the objects mean nothing.
      */
     public CompletableFuture<Request> uploadBlocks(int shard, long generation, Request request) {
+        // The caller can be a shard's event loop, which copying 100,000 block descriptors would hold up.
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(
+                        body -> startUploads(shard, generation, body),
+                        store.getEnvironment().getBackgroundExecutor());
+    }
+
+    private CompletableFuture<Request> startUploads(int shard, long generation, Request request) {
         List<ByteString> blocks = new ArrayList<>();
         Request.Builder stripped = Requests.mapBlocks(request, block -> {
             blocks.add(block.getData());
@@ -66,7 +77,9 @@ public final class BlockStore {
         List<List<ByteString>> groups = new ArrayList<>();
         int groupBytes = 0;
         for (ByteString block : blocks) {
-            if (groups.isEmpty() || groupBytes + block.size() > Limits.MAX_STORED_BLOCK_BYTES) {
+            if (groups.isEmpty()
+                    || groupBytes + block.size() > Limits.MAX_STORED_BLOCK_BYTES
+                    || groups.get(groups.size() - 1).size() == MAX_BLOCKS_PER_OBJECT) {
                 groups.add(new ArrayList<>());
                 groupBytes = 0;
             }

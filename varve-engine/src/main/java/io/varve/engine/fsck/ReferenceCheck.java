@@ -6,7 +6,7 @@ import io.varve.engine.block.Relocations;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.manifest.Blocks;
-import io.varve.engine.manifest.StagedCommitter;
+import io.varve.engine.manifest.PreparedCommits;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.CorruptObjectException;
@@ -187,7 +187,7 @@ final class ReferenceCheck {
             return List.of();
         }
         return decodeBlocks(family, value).stream()
-                .filter(block -> family != Family.BLOCKS || !StagedCommitter.isUncommitted(view, key.toByteArray()))
+                .filter(block -> family != Family.BLOCKS || !PreparedCommits.isUncommitted(view, key.toByteArray()))
                 .map(block -> Relocations.relocateBlock(view, block))
                 .map(block -> new Reference(block, Relocations.isRegistered(view, block.getLocation())))
                 .toList();

@@ -71,6 +71,11 @@ public final class IndexWriter implements AutoCloseable {
                 .thenRun(mergeScheduler::startDueMerges);
     }
 
+    /** Returns the most sorted runs in a family with an unfinished merge. Waiting cannot reduce those of any other. */
+    public int getMergingRunCount() {
+        return mergeScheduler.getMergingRunCount();
+    }
+
     private void installSections(List<Section> sections) {
         Map<Family, SortedRun> newRuns = new EnumMap<>(Family.class);
         sections.forEach(section -> newRuns.computeIfAbsent(section.family, family -> new SortedRun())

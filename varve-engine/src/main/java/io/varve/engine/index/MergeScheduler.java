@@ -33,6 +33,7 @@ final class MergeScheduler {
     private final Queue<Merge> readyMerges = new ArrayDeque<>();
     private final Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
     private int runningStepCount;
+    private int mergingRunCount;
 
     MergeScheduler(Index index, SectionWriter writer, IndexOptions options) {
         this.index = index;
@@ -44,11 +45,21 @@ final class MergeScheduler {
         deletedBytes.merge(family, byteCount, Long::sum);
     }
 
+    int getMergingRunCount() {
+        return mergingRunCount;
+    }
+
     void startDueMerges() {
         if (writer.isClosed()) {
             return;
         }
         Family.ALL.forEach(this::planMerges);
+        mergingRunCount = Family.ALL.stream()
+                .map(index.runs::getRuns)
+                .filter(runs -> runs.stream().anyMatch(this::isMerging))
+                .mapToInt(List::size)
+                .max()
+                .orElse(0);
         while (runningStepCount < MAX_CONCURRENT_STEPS && !readyMerges.isEmpty()) {
             Merge merge = readyMerges.remove();
             runningStepCount++;

@@ -5,6 +5,8 @@ import io.varve.engine.block.Relocations;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
@@ -17,6 +19,7 @@ import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +78,46 @@ public final class Blocks {
         return removed == null ? block : decodeRemovedBlock(removed);
     }
 
-    static byte[] encodeRemovedBlock(ByteString liveValue, long removedVersion) {
+    /** Records that the version after {@code lineage} removes {@code blockId}, or fails unless that block is live. */
+    static void removeBlock(
+            Decision decision, String table, byte[] tableKey, long firstBlockId, Lineage lineage, long blockId) {
+        byte[] key = Keys.append(tableKey, blockId);
+        LocatedBlock block = findBlock(decision.getView(), key);
+        if (block == null || blockId < firstBlockId || !lineage.containsBlock(block)) {
+            throw newNotFoundException(table, blockId, lineage.getVersion());
+        }
+        decision.getBatch().delete(Family.BLOCKS, key);
+        decision.getBatch()
+                .put(Family.REMOVED_BLOCKS, key, encodeRemovedBlock(block.toByteString(), lineage.getVersion() + 1));
+    }
+
+    /** Reverses {@link #removeBlock}, given the value that it wrote. */
+    static void undoLastRemoval(WriteBatch batch, byte[] key, ByteString removedValue) {
+        LocatedBlock block = LIVE_BLOCKS.parseValue(removedValue.substring(Long.BYTES));
+        int earlierCount = block.getRemovedVersionsCount();
+        if (earlierCount == 0) {
+            batch.delete(Family.REMOVED_BLOCKS, key);
+            LIVE_BLOCKS.put(batch, key, block);
+            return;
+        }
+        LocatedBlock earlier = block.toBuilder()
+                .clearRemovedVersions()
+                .addAllRemovedVersions(block.getRemovedVersionsList().subList(0, earlierCount - 1))
+                .build();
+        batch.put(
+                Family.REMOVED_BLOCKS,
+                key,
+                encodeRemovedBlock(earlier.toByteString(), block.getRemovedVersions(earlierCount - 1)));
+    }
+
+    /** Loads the index pages of {@code blockIds} together. */
+    static void prefetchBlocks(IndexView view, byte[] tableKey, List<Long> blockIds) {
+        view.prefetch(blockIds.stream()
+                .<Runnable>map(blockId -> () -> findBlock(view, Keys.append(tableKey, blockId)))
+                .toList());
+    }
+
+    private static byte[] encodeRemovedBlock(ByteString liveValue, long removedVersion) {
         ByteBuffer value = ByteBuffer.allocate(Long.BYTES + liveValue.size()).putLong(removedVersion);
         liveValue.copyTo(value);
         return value.array();

@@ -8,7 +8,6 @@ import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
-import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
@@ -25,7 +24,9 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TableDelta;
+import java.util.Collections;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Decides one commit: checks its preconditions and writes the records of the next version. */
 public final class Committer {
@@ -34,9 +35,11 @@ public final class Committer {
     private final String name;
     private final DatabaseEntry database;
     private final long version;
+    private final boolean isStepped;
     private long nextBlockId;
 
-    private Committer(Decision decision, String name, DatabaseEntry database) {
+    private Committer(Decision decision, String name, DatabaseEntry database, boolean isStepped) {
+        this.isStepped = isStepped;
         this.decision = decision;
         this.view = decision.getView();
         this.name = name;
@@ -45,18 +48,19 @@ public final class Committer {
         this.nextBlockId = database.getNextBlockId();
     }
 
+    /** Decides a commit without a transaction. A large one throws {@link IncompleteCommitException} until its last step. */
     public static Response decideCommit(Decision decision, Request request) {
-        return decideCommit(decision, request, Databases.getDatabase(decision.getView(), request.getDatabase()));
+        if (SteppedCommitter.mayNeedSteps(request)) {
+            return SteppedCommitter.decideCommit(decision, request, 0, index -> Collections.emptyIterator());
+        }
+        DatabaseEntry database = Databases.getDatabase(decision.getView(), request.getDatabase());
+        PreparedCommits.undoIfPresent(decision, request.getDatabase(), database);
+        return new Committer(decision, request.getDatabase(), database, /* isStepped= */ false).writeVersion(request);
     }
 
-    /** Commits on {@code database}. Staged blocks get their ids here, and their entries from the caller. */
-    static Response decideCommit(Decision decision, Request request, DatabaseEntry database) {
-        Committer committer = new Committer(decision, request.getDatabase(), database);
-        committer.checkPreconditions(request.getCommit());
-        return committer.writeVersion(
-                request,
-                request.getCommit(),
-                BlockRegistry.registerBlocks(decision, request).iterator());
+    /** Commits on {@code database}. The caller writes the removals, and the entries of staged and uploaded blocks. */
+    static Response decideLastStep(Decision decision, Request request, DatabaseEntry database) {
+        return new Committer(decision, request.getDatabase(), database, /* isStepped= */ true).writeVersion(request);
     }
 
     private void checkPreconditions(Commit commit) {
@@ -80,7 +84,13 @@ public final class Committer {
         }
     }
 
-    private Response writeVersion(Request request, Commit commit, Iterator<BlockLocation> locations) {
+    private Response writeVersion(Request request) {
+        Commit commit = request.getCommit();
+        checkPreconditions(commit);
+        Iterator<BlockLocation> locations = BlockRegistry.registerBlocks(decision, request);
+        if (isStepped && request.getInternal().getUploadsCount() > 0) {
+            locations = null;
+        }
         Manifest.Builder manifest = Manifest.newBuilder().setMessage(commit.getMessage());
         for (TableChange change : commit.getChangesList()) {
             manifest.addTables(changeTable(change, locations));
@@ -95,7 +105,8 @@ public final class Committer {
         return Response.newBuilder().setReceipt(receipt).build();
     }
 
-    private TableDelta changeTable(TableChange change, Iterator<BlockLocation> locations) {
+    /** {@code locations} is null if the added blocks already have their entries. */
+    private TableDelta changeTable(TableChange change, @Nullable Iterator<BlockLocation> locations) {
         byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
         TableHead stored = Tables.findHead(view, name, database, tableKey);
         boolean exists = stored != null;
@@ -117,16 +128,17 @@ public final class Committer {
                         && (change.getMetadataRequired() != head.getMetadataRequired()
                                 || !hashMetadata(change.getMetadata()).equals(head.getMetadataHash())))
                 .build();
-        if (change.getRemovedBlockIdsCount() > 0) {
+        if (!isStepped && change.getRemovedBlockIdsCount() > 0) {
             removeBlocks(change, tableKey, head.getFirstBlockId());
         }
         if (delta.getCreated() || delta.getTruncated() || delta.getDropped() || delta.getMetadataChanged()) {
             redefineTable(change, delta, tableKey, head);
         }
         nextBlockId += change.getStagedBlockCount();
-        for (NewBlock block : change.getAddedBlocksList()) {
-            putBlock(decision, tableKey, nextBlockId++, version, block, locations.next());
+        for (int index = 0; locations != null && index < change.getAddedBlocksCount(); index++) {
+            putBlock(decision, tableKey, nextBlockId + index, version, change.getAddedBlocks(index), locations.next());
         }
+        nextBlockId += change.getAddedBlocksCount();
         Tables.HEADS.put(
                 decision.getBatch(), tableKey, head.setChangedVersion(version).build());
         return delta;
@@ -174,19 +186,10 @@ public final class Committer {
     }
 
     private void removeBlocks(TableChange change, byte[] tableKey, long firstBlockId) {
-        view.prefetch(change.getRemovedBlockIdsList().stream()
-                .<Runnable>map(blockId -> () -> Blocks.findBlock(view, Keys.append(tableKey, blockId)))
-                .toList());
+        Blocks.prefetchBlocks(view, tableKey, change.getRemovedBlockIdsList());
         Lineage lineage = new Lineage(view, name, database, database.getVersion());
         for (long blockId : change.getRemovedBlockIdsList()) {
-            byte[] key = Keys.append(tableKey, blockId);
-            LocatedBlock block = Blocks.findBlock(view, key);
-            if (block == null || blockId < firstBlockId || !lineage.containsBlock(block)) {
-                throw Blocks.newNotFoundException(change.getTable(), blockId, database.getVersion());
-            }
-            decision.getBatch().delete(Family.BLOCKS, key);
-            decision.getBatch()
-                    .put(Family.REMOVED_BLOCKS, key, Blocks.encodeRemovedBlock(block.toByteString(), version));
+            Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
         }
     }
 

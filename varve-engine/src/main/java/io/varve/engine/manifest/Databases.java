@@ -1,5 +1,7 @@
 package io.varve.engine.manifest;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -38,8 +40,7 @@ public final class Databases {
                 .setFirstVersion(version)
                 .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
         if (previous != null) {
-            // Publishing the version deletes the entries of a commit that the drop interrupted.
-            database.setPreparedCommit(previous.getPreparedCommit());
+            PreparedCommits.undoIfPresent(decision, request.getDatabase(), previous);
         }
         return Response.newBuilder()
                 .setReceipt(publishVersion(decision, request, database, Manifest.newBuilder()))
@@ -117,7 +118,7 @@ public final class Databases {
     /** Makes the version of {@code database} its head, with {@code manifest}. */
     static CommitReceipt.Builder publishVersion(
             Decision decision, Request request, DatabaseEntry.Builder database, Manifest.Builder manifest) {
-        StagedCommitter.discardPreparedCommit(decision, request.getDatabase(), database);
+        checkState(!database.hasPreparedCommit(), "Database '%s' has an unfinished commit", request.getDatabase());
         // Commit times never decrease, so that a search by time is well defined under clock skew.
         long timeMillis = Math.max(database.getCommitTimeMs(), decision.getWallTimeMillis());
         putDatabase(decision, request.getDatabase(), database.setCommitTimeMs(timeMillis));

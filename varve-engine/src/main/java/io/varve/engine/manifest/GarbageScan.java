@@ -175,6 +175,6 @@ final class GarbageScan {
     }
 
     private boolean isCommitted(LocatedBlock block) {
-        return block.getBlock().getId() < StagedCommitter.getFirstUncommittedId(database);
+        return block.getBlock().getId() < PreparedCommits.getFirstUncommittedId(database);
     }
 }

@@ -21,6 +21,7 @@ public final class Restorer {
             Databases.checkVersion(name, database, restore.getExpectedVersion());
         }
         new Retention(decision.getView(), name, database).checkRetained(restore.getVersion());
+        PreparedCommits.undoIfPresent(decision, name, database);
         long version = database.getVersion() + 1;
         RestoreEntry entry = RestoreEntry.newBuilder()
                 .setVersion(version)

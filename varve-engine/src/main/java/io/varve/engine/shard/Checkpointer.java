@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /** Moves a leader's memory table into index files and publishes them in the root. */
 final class Checkpointer implements Sweeper.Checkpoints {
     private static final long TRIGGER_BYTES = 8 << 20;
+    private static final double TRIGGER_BACKLOG = 0.25;
 
     /** Replaying fewer segments than this costs less than a checkpoint, so a quiet shard waits longer. */
     private static final int BUSY_SEGMENT_COUNT = 32;
@@ -25,12 +26,14 @@ final class Checkpointer implements Sweeper.Checkpoints {
 
     private final Epoch epoch;
     private final IndexWriter indexWriter;
+    private final IndexPressure pressure;
     private final long intervalNanos;
     private Root root;
     private IndexManifest unsettledManifest;
     private long lastCheckpointNanos;
 
-    Checkpointer(Epoch epoch, IndexWriter indexWriter, Root root, Duration interval) {
+    Checkpointer(Epoch epoch, IndexWriter indexWriter, IndexPressure pressure, Root root, Duration interval) {
+        this.pressure = pressure;
         this.epoch = epoch;
         this.indexWriter = indexWriter;
         this.intervalNanos = interval.toNanos();
@@ -76,12 +79,15 @@ final class Checkpointer implements Sweeper.Checkpoints {
 
     private boolean isDue(long elapsedNanos) {
         Index index = epoch.getIndex();
+        // Measuring also returns the last flushed table's bytes to the node, which an idle shard would otherwise keep.
+        double memoryBacklog = pressure.measureMemoryBacklog();
         long segmentCount =
                 epoch.getWriter().getAppendedSequence() - root.checkpoint().sequence();
         if (segmentCount == 0) {
             return elapsedNanos >= intervalNanos && !index.getManifest().equals(root.manifest());
         }
         return index.getMemoryTableBytes() >= TRIGGER_BYTES
+                || memoryBacklog >= TRIGGER_BACKLOG
                 || elapsedNanos >= intervalNanos * (segmentCount >= BUSY_SEGMENT_COUNT ? 1 : QUIET_INTERVAL_FACTOR);
     }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Paces the steps of large commits, and holds the other commits of their databases meanwhile. Safety does not depend on
@@ -25,9 +26,14 @@ final class CommitStepper {
 
     private final EventLoop eventLoop;
     private final Function<Request, CompletableFuture<Response>> evaluator;
+    private final Predicate<Request> exceedsBacklog;
     private final Map<String, ActiveCommit> commitsByDatabase = new HashMap<>();
 
-    CommitStepper(EventLoop eventLoop, Function<Request, CompletableFuture<Response>> evaluator) {
+    CommitStepper(
+            EventLoop eventLoop,
+            Function<Request, CompletableFuture<Response>> evaluator,
+            Predicate<Request> exceedsBacklog) {
+        this.exceedsBacklog = exceedsBacklog;
         this.eventLoop = eventLoop;
         this.evaluator = evaluator;
     }
@@ -36,7 +42,7 @@ final class CommitStepper {
     @SuppressWarnings("ReferenceEquality")
     boolean mustWait(Request request) {
         ActiveCommit active = commitsByDatabase.get(request.getDatabase());
-        return active != null && request.hasCommit() && active.request() != request;
+        return active != null && (request.hasCommit() || request.hasRestore()) && active.request() != request;
     }
 
     /** Evaluates {@code request} when the active commit of its database has its answer. */
@@ -48,7 +54,7 @@ final class CommitStepper {
 
     CompletableFuture<Response> scheduleNextStep(Request request) {
         CompletableFuture<Request> ready = new CompletableFuture<>();
-        eventLoop.schedule(STEP_INTERVAL_NANOS, () -> ready.complete(request));
+        completeAfterInterval(request, ready);
         CompletableFuture<Response> response = ready.thenCompose(evaluator);
         ActiveCommit active = new ActiveCommit(request, new ArrayList<>());
         if (commitsByDatabase.putIfAbsent(request.getDatabase(), active) != null) {
@@ -57,6 +63,17 @@ final class CommitStepper {
         return response.whenComplete((result, error) -> {
             commitsByDatabase.remove(request.getDatabase());
             active.waiters().forEach(eventLoop::execute);
+        });
+    }
+
+    /** A small request can have large steps, so refusing new requests alone would not bound the memory table. */
+    private void completeAfterInterval(Request request, CompletableFuture<Request> ready) {
+        eventLoop.schedule(STEP_INTERVAL_NANOS, () -> {
+            if (exceedsBacklog.test(request)) {
+                completeAfterInterval(request, ready);
+            } else {
+                ready.complete(request);
+            }
         });
     }
 }

@@ -10,6 +10,7 @@ import io.varve.engine.state.Query;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
@@ -21,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves requests during one epoch: admit, decide, append, and reply when durable. Confined to the event loop. */
 final class Leader {
-    /** Above this, checkpoints are not keeping up, and more commits would exhaust the heap. */
-    private static final long MAX_MEMORY_TABLE_BYTES = 128 << 20;
+    /** A database that causes a backlog of the index is refused from this fraction of its limit, before the others. */
+    private static final double MAX_DOMINANT_BACKLOG = 0.75;
 
     private static final long MAX_PENDING_INLINE_BYTES = 48 << 20;
     private static final int OVERLOAD_RETRY_DELAY_MILLIS = 100;
@@ -33,17 +34,19 @@ final class Leader {
     private final UploadGenerations uploadGenerations;
     private final CommitStepper commitStepper;
     private final Admission admission;
+    private final FairShare fairShare;
     private final int inlineCommitBytes;
 
-    Leader(Epoch epoch, Root root, EngineOptions options, Admission admission) {
-        this.admission = admission;
+    Leader(Epoch epoch, Root root, ShardContext context) {
+        EngineOptions options = context.options();
+        EventLoop eventLoop = epoch.getLog().store().getEventLoop();
+        this.admission = new Admission(context.freeRequestBytes());
+        this.fairShare = new FairShare(epoch.getEnvironment(), eventLoop);
         this.epoch = epoch;
         this.watchers = new Watchers(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
-        this.commitStepper = new CommitStepper(
-                epoch.getLog().store().getEventLoop(),
-                request -> epoch.readState(view -> evaluateRequest(view, request, true)));
-        this.maintenance = new Maintenance(epoch, root, options, uploadGenerations);
+        this.commitStepper = new CommitStepper(eventLoop, this::scheduleMutation, this::exceedsBacklog);
+        this.maintenance = new Maintenance(epoch, root, context, uploadGenerations);
         this.inlineCommitBytes = options.inlineCommitBytes();
     }
 
@@ -56,18 +59,20 @@ final class Leader {
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         long blockBytes = Requests.countBlockBytes(request);
         if (!Requests.fitsInline(request, inlineCommitBytes)
-                || (blockBytes > 0 && epoch.getWriter().getPendingBlockBytes() > MAX_PENDING_INLINE_BYTES)) {
+                || (blockBytes > 0 && epoch.getWriter().getPendingBlockBytes() > MAX_PENDING_INLINE_BYTES)
+                || !fairShare.tryInline(request.getDatabase(), blockBytes)) {
             reply.complete(Failures.newResponse(
                     FailureCode.UPLOAD_REQUIRED, blockBytes + " block bytes exceed the inline budget"));
-        } else if ((isMutation
-                        && epoch.getIndex().getMemoryTableBytes() > MAX_MEMORY_TABLE_BYTES
-                        && !Requests.hasReservedCapacity(request))
+        } else if ((isMutation && !Requests.hasReservedCapacity(request) && exceedsBacklog(request))
                 || !admission.tryAcquire(request)) {
             Failure.Builder failure = Failures.newFailure(
                     FailureCode.OVERLOADED, "Shard " + epoch.getLog().shard() + " is overloaded");
             reply.complete(Failures.newResponse(failure.setRetryDelayMs(OVERLOAD_RETRY_DELAY_MILLIS)));
         } else {
-            epoch.readState(view -> evaluateRequest(view, request, isMutation)).whenComplete((response, error) -> {
+            CompletableFuture<Response> result = isMutation
+                    ? scheduleMutation(request)
+                    : epoch.readState(view -> evaluateRequest(view, request, false));
+            result.whenComplete((response, error) -> {
                 admission.release(request);
                 if (error == null) {
                     reply.complete(response);
@@ -85,6 +90,29 @@ final class Leader {
     void close() {
         maintenance.close();
         watchers.close();
+    }
+
+    private boolean exceedsBacklog(Request request) {
+        double backlog = maintenance.getPressure().measureBacklog();
+        return backlog >= 1 || (backlog >= MAX_DOMINANT_BACKLOG && fairShare.isDominant(request.getDatabase()));
+    }
+
+    private CompletableFuture<Response> scheduleMutation(Request request) {
+        if (Requests.hasReservedCapacity(request) || !fairShare.mustWait(request.getDatabase())) {
+            return evaluateMutation(request);
+        }
+        CompletableFuture<Request> ready = new CompletableFuture<>();
+        fairShare.enqueueMutation(request.getDatabase(), () -> ready.complete(request));
+        return ready.thenCompose(this::evaluateMutation);
+    }
+
+    private CompletableFuture<Response> evaluateMutation(Request request) {
+        return epoch.readState(view -> evaluateRequest(view, request, true));
+    }
+
+    private void applyDecision(Request request, Decision decision) {
+        epoch.applyDecision(decision);
+        fairShare.recordLogBytes(request.getDatabase(), decision.getLogBytes());
     }
 
     private void reportError(Throwable error, CompletableFuture<Response> reply) {
@@ -118,10 +146,10 @@ final class Leader {
         try {
             response = Operations.decideMutation(decision, request);
         } catch (IncompleteCommitException e) {
-            epoch.applyDecision(decision);
+            applyDecision(request, decision);
             return commitStepper.scheduleNextStep(request);
         }
-        epoch.applyDecision(decision);
+        applyDecision(request, decision);
         watchers.notifyWaiters(request.getDatabase());
         // A durable record proves leadership. An answer without one, such as a replay, needs the root read.
         return releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());

@@ -29,12 +29,15 @@ final class Maintenance {
 
     private final Epoch epoch;
     private final IndexWriter indexWriter;
+    private final IndexPressure pressure;
 
-    Maintenance(Epoch epoch, Root root, EngineOptions options, UploadGenerations uploadGenerations) {
+    Maintenance(Epoch epoch, Root root, ShardContext context, UploadGenerations uploadGenerations) {
+        EngineOptions options = context.options();
         this.epoch = epoch;
         this.indexWriter =
                 new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
-        Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, root, options.checkpointInterval());
+        this.pressure = new IndexPressure(epoch.getIndex(), indexWriter, context.freeMemoryTableBytes());
+        Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
         Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
         Duration retention = options.ledgerRetention();
 
@@ -64,7 +67,12 @@ final class Maintenance {
         repeatTask("checkpoint sweep", options.sweepInterval(), sweeper::sweepBehindCheckpoint);
     }
 
+    IndexPressure getPressure() {
+        return pressure;
+    }
+
     void close() {
+        pressure.close();
         indexWriter.close();
     }
 

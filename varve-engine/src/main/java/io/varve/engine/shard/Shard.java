@@ -231,7 +231,7 @@ public final class Shard {
         return index.read(ShardCounter.CLOCK::get).thenAccept(timeMillis -> {
             Epoch epoch = new Epoch(log.newChild(), start, index, timeMillis, context.options(), new EpochListener());
             epoch.recordSeals(seals);
-            leader = new Leader(epoch, root, context.options(), new Admission(context.freeRequestBytes()));
+            leader = new Leader(epoch, root, context);
             LOGGER.info("Shard {} entered epoch {} at log position {}", log.shard(), root.epoch(), start.sequence());
             listener.onUpdate(log.encodeUpdate(root));
         });

@@ -11,10 +11,18 @@ public record ShardContext(
         EngineOptions options,
         String nodeId,
         String nodeAddress,
-        AtomicLong freeRequestBytes) {
-    /** Creates a context in which only each shard's own limit bounds its admitted requests. */
+        AtomicLong freeRequestBytes,
+        AtomicLong freeMemoryTableBytes) {
+    /** Creates a context in which only each shard's own limits bound its admitted requests and its memory tables. */
     public ShardContext(
             StoreClient store, IndexCache indexCache, EngineOptions options, String nodeId, String nodeAddress) {
-        this(store, indexCache, options, nodeId, nodeAddress, new AtomicLong(Long.MAX_VALUE));
+        this(
+                store,
+                indexCache,
+                options,
+                nodeId,
+                nodeAddress,
+                new AtomicLong(Long.MAX_VALUE),
+                new AtomicLong(Long.MAX_VALUE));
     }
 }

@@ -61,6 +61,10 @@ public final class Decision {
         return stepBytes;
     }
 
+    public boolean isStepFull() {
+        return batch.getSize() >= stepBytes;
+    }
+
     /** Adds a block to this decision's segment. */
     public BlockLocation addInlineBlock(ByteString block) {
         BlockLocation location = BlockLocation.newBuilder()
@@ -77,6 +81,11 @@ public final class Decision {
 
     public List<ByteString> getInlineBlocks() {
         return inlineBlocks;
+    }
+
+    /** Returns the size of the records and the inline blocks. */
+    public long getLogBytes() {
+        return batch.getSize() + inlineBytes;
     }
 
     public int getInlineChecksumSum() {

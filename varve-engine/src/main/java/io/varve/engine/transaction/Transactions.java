@@ -7,7 +7,7 @@ import io.varve.engine.format.TransactionEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.RequestDigests;
 import io.varve.engine.manifest.Databases;
-import io.varve.engine.manifest.StagedCommitter;
+import io.varve.engine.manifest.SteppedCommitter;
 import io.varve.engine.state.Decision;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.Commit;
@@ -119,7 +119,7 @@ public final class Transactions {
                     "has " + transaction.descriptor.getBatchCount() + " batches; the commit names "
                             + commit.getBatchCount());
         }
-        Response response = StagedCommitter.decideCommit(
+        Response response = SteppedCommitter.decideCommit(
                 decision,
                 request,
                 transaction.descriptor.getMinSequence(),

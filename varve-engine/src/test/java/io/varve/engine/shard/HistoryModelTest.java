@@ -109,7 +109,7 @@ class HistoryModelTest {
     }
 
     private void runStep(DatabaseModel model) {
-        switch (random.nextInt(24)) {
+        switch (random.nextInt(26)) {
             case 0, 1, 2 -> restoreVersion(model);
             case 3, 4, 5, 6 -> toggleTag(model);
             case 7, 8 -> expireVersions(model);
@@ -124,6 +124,7 @@ class HistoryModelTest {
                     createDatabase(model);
                 }
             }
+            case 13, 14 -> sendRefusedRemoval(model);
             default -> commitToAllDatabases();
         }
     }
@@ -166,6 +167,22 @@ class HistoryModelTest {
             change.addAddedBlocks(block);
         }
         return change.setExpectedMetadata(table == null ? ByteString.EMPTY : table.metadata());
+    }
+
+    /** With tiny index files, this leaves steps that the next version must undo. */
+    private void sendRefusedRemoval(DatabaseModel model) {
+        Commit.Builder commit = Commit.newBuilder();
+        model.getLatestTables()
+                .forEach((name, table) -> commit.addChangesBuilder()
+                        .setTable(name)
+                        .addAllRemovedBlockIds(table.blocks().keySet()));
+        if (commit.getChangesCount() > 0) {
+            commit.getChangesBuilder(commit.getChangesCount() - 1).addRemovedBlockIds(Integer.MAX_VALUE);
+            assertThat(leader.execute(newRequest(model).setCommit(commit))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.BLOCK_NOT_FOUND);
+        }
     }
 
     private void restoreVersion(DatabaseModel model) {

@@ -21,8 +21,8 @@ class ReleaseTest {
     @Test
     void restoresAndDropsLargeDatabaseInSmallSegments() {
         for (int index = 0; index < 10; index++) {
-            leader.execute(fixture.newCommit(
-                    IntStream.range(0, 5000).mapToObj(Integer::toString).toArray(String[]::new)));
+            leader.execute(leader.uploadBlocks(fixture.newCommit(
+                    IntStream.range(0, 5000).mapToObj(Integer::toString).toArray(String[]::new))));
         }
         Request.Builder truncation = fixture.newCommit();
         truncation.getCommitBuilder().getChangesBuilder(0).setTruncate(true);

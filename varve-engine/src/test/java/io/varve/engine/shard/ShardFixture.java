@@ -14,6 +14,7 @@ import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.GetSnapshot;
@@ -28,6 +29,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -107,6 +109,7 @@ final class ShardFixture {
     final class TestNode implements ShardListener {
         final ScriptedStore connection = new ScriptedStore(store, environment);
         final AtomicLong freeRequestBytes = new AtomicLong(Long.MAX_VALUE);
+        final AtomicLong freeMemoryTableBytes = new AtomicLong(Long.MAX_VALUE);
         final Shard shard;
         TestNode standby;
 
@@ -115,7 +118,13 @@ final class ShardFixture {
         private TestNode(String id) {
             shard = new Shard(
                     new ShardContext(
-                            client, new IndexCache(1 << 20, environment), options, id, id + ":1", freeRequestBytes),
+                            client,
+                            new IndexCache(1 << 20, environment),
+                            options,
+                            id,
+                            id + ":1",
+                            freeRequestBytes,
+                            freeMemoryTableBytes),
                     0,
                     this);
         }
@@ -165,6 +174,20 @@ final class ShardFixture {
             return page.getBlockPage().getBlocksList().stream()
                     .map(block -> readBlock(version, block))
                     .toList();
+        }
+
+        List<ByteString> listHashes(long version) {
+            List<ByteString> hashes = new ArrayList<>();
+            ListBlocks.Builder list = ListBlocks.newBuilder().setTable(TABLE).setVersion(version);
+            BlockPage page;
+            do {
+                page = execute(newRequest().setListBlocks(list)).getBlockPage();
+                for (BlockDescriptor block : page.getBlocksList()) {
+                    hashes.add(block.getContentHash());
+                    list.setAfterBlockId(block.getId());
+                }
+            } while (page.getHasMore());
+            return hashes;
         }
 
         private String readBlock(long version, BlockDescriptor block) {

@@ -2,25 +2,20 @@ package io.varve.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.BeginTransaction;
-import io.varve.protocol.v1.BlockDescriptor;
-import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RollbackTransaction;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -167,7 +162,7 @@ class TransactionTest {
         }
         long version = successor.execute(commit).getReceipt().getVersion();
         assertThat(version).isEqualTo(hasOtherCommit ? 3 : 2);
-        assertThat(listHashes(successor, version).stream().skip(version - 1).toList())
+        assertThat(successor.listHashes(version).stream().skip(version - 1).toList())
                 .isEqualTo(Stream.of(createBlocks(0, 30_000))
                         .map(block -> BlockCodec.hashContent(block.getBytes(StandardCharsets.UTF_8)))
                         .toList());
@@ -215,21 +210,6 @@ class TransactionTest {
                 (double) store.getRequestCount() - startRequestCount,
                 store.getByteCount() - indexBytes - startBytes,
                 indexBytes);
-    }
-
-    private List<ByteString> listHashes(ShardFixture.TestNode node, long version) {
-        List<ByteString> hashes = new ArrayList<>();
-        ListBlocks.Builder list =
-                ListBlocks.newBuilder().setTable(ShardFixture.TABLE).setVersion(version);
-        BlockPage page;
-        do {
-            page = node.execute(fixture.newRequest().setListBlocks(list)).getBlockPage();
-            for (BlockDescriptor block : page.getBlocksList()) {
-                hashes.add(block.getContentHash());
-                list.setAfterBlockId(block.getId());
-            }
-        } while (page.getHasMore());
-        return hashes;
     }
 
     private Request.Builder stageThousands(int batchCount) {

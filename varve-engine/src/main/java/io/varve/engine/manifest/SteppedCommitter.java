@@ -10,12 +10,10 @@ import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.JournalEntry;
 import io.varve.engine.format.PreparedCommit;
 import io.varve.engine.format.PreparedTable;
-import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.IncompleteCommitException;
-import io.varve.engine.state.Keys;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.Commit;
@@ -24,33 +22,39 @@ import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableChange;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * Decides a commit that has staged blocks, in steps of bounded size. Each step writes block entries for the next
- * version, which no reader can select yet, and the last one publishes it. Any other new version deletes them first.
+ * Decides a commit of many blocks in steps of bounded size. Each step records additions and removals with the next
+ * version, which no reader can select yet, and the last one publishes it. Any other new version undoes them first.
  */
-public final class StagedCommitter {
+public final class SteppedCommitter {
+    /** Covers the common commits, an append and a replacement, which then need no dry run. */
+    private static final int MAX_SINGLE_STEP_BLOCK_COUNT = 2;
+
+    /** The records of a removal are at least this large. */
+    private static final int MIN_REMOVAL_BYTES = 100;
+
     private final Decision decision;
     private final Request request;
     private final DatabaseEntry.Builder database;
     private final PreparedCommit.Builder prepared;
     private final Map<String, PreparedTable.Builder> tables = new HashMap<>();
 
-    private StagedCommitter(Decision decision, Request request, long journalRevision) {
+    private SteppedCommitter(Decision decision, Request request, long journalRevision) {
         this.decision = decision;
         this.request = request;
         this.database = Databases.getDatabase(decision.getView(), request.getDatabase()).toBuilder();
-        ByteString fingerprint = computeFingerprint(request.getCommit(), journalRevision);
+        ByteString fingerprint = computeFingerprint(request, journalRevision);
         if (!database.getPreparedCommit().getFingerprint().equals(fingerprint)) {
+            PreparedCommits.undoIfPresent(decision, request.getDatabase(), database.build());
             // A dry run, so that a conflict refuses the commit before any step has written entries.
-            Committer.decideCommit(decision, request, database.build());
+            Committer.decideLastStep(decision, request, database.build());
             decision.discardEffects();
-            discardPreparedCommit(decision, request.getDatabase(), database);
             reserveBlockIds(database, request.getCommit(), fingerprint);
         }
         this.prepared = database.getPreparedCommit().toBuilder();
@@ -65,48 +69,100 @@ public final class StagedCommitter {
      */
     public static Response decideCommit(
             Decision decision, Request request, long journalRevision, IntFunction<Iterator<JournalEntry>> journal) {
-        return new StagedCommitter(decision, request, journalRevision).runStep(journal);
+        return new SteppedCommitter(decision, request, journalRevision).runStep(journal);
     }
 
-    /** Returns the lowest block id that no version of {@code database} has. Entries from it on are not references. */
-    public static long getFirstUncommittedId(DatabaseEntry database) {
-        return database.hasPreparedCommit()
-                ? database.getPreparedCommit().getFirstBlockId()
-                : database.getNextBlockId();
-    }
-
-    /** Returns whether the entry {@code key} of {@link Family#BLOCKS} belongs to an unfinished commit. */
-    public static boolean isUncommitted(IndexView view, byte[] key) {
-        DatabaseEntry database = requireNonNull(Databases.findEntry(view, Keys.decodeName(key, 0)));
-        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) >= getFirstUncommittedId(database);
-    }
-
-    /** Deletes the block entries of an unfinished commit, which would otherwise appear in the next version. */
-    static void discardPreparedCommit(Decision decision, String name, DatabaseEntry.Builder database) {
-        for (PreparedTable table : database.getPreparedCommit().getTablesList()) {
-            byte[] tableKey = Tables.encodeTableKey(name, table.getTable());
-            for (int index = 0; index < table.getBlockCount(); index++) {
-                decision.getBatch().delete(Family.BLOCKS, Keys.append(tableKey, table.getFirstBlockId() + index));
-            }
+    /** Returns whether a commit without a transaction has more than a few removed and uploaded blocks. */
+    static boolean mayNeedSteps(Request request) {
+        boolean isUploaded = request.getInternal().getUploadsCount() > 0;
+        int blockCount = 0;
+        for (TableChange change : request.getCommit().getChangesList()) {
+            blockCount += change.getRemovedBlockIdsCount() + (isUploaded ? change.getAddedBlocksCount() : 0);
         }
-        database.clearPreparedCommit();
+        return blockCount > MAX_SINGLE_STEP_BLOCK_COUNT;
     }
 
     private Response runStep(IntFunction<Iterator<JournalEntry>> journal) {
+        if (!prepared.getIsJournalVerified()) {
+            writeJournal(journal);
+        }
+        int earlierBlockCount = 0;
+        for (TableChange change : request.getCommit().getChangesList()) {
+            writeRemovals(change);
+            if (request.getInternal().getUploadsCount() > 0) {
+                writeUploadedBlocks(change, earlierBlockCount);
+            }
+            earlierBlockCount += change.getAddedBlocksCount();
+        }
+        return Committer.decideLastStep(
+                decision,
+                request,
+                database.clearPreparedCommit()
+                        .setNextBlockId(prepared.getFirstBlockId())
+                        .build());
+    }
+
+    private void endStepIfFull() {
+        if (decision.isStepFull()) {
+            Databases.putDatabase(decision, request.getDatabase(), database.setPreparedCommit(prepared));
+            throw new IncompleteCommitException();
+        }
+    }
+
+    private void writeRemovals(TableChange change) {
+        PreparedTable.Builder table = getTable(change.getTable());
+        List<Long> blockIds =
+                change.getRemovedBlockIdsList().subList(table.getRemovedBlockCount(), change.getRemovedBlockIdsCount());
+        if (blockIds.isEmpty()) {
+            return;
+        }
+        IndexView view = decision.getView();
+        String name = request.getDatabase();
+        byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
+        Blocks.prefetchBlocks(
+                view,
+                tableKey,
+                blockIds.subList(0, Math.min(blockIds.size(), decision.getStepBytes() / MIN_REMOVAL_BYTES)));
+        long firstBlockId = requireNonNull(Tables.findHead(view, name, database.build(), tableKey))
+                .getFirstBlockId();
+        Lineage lineage = new Lineage(view, name, database.build(), database.getVersion());
+        for (long blockId : blockIds) {
+            endStepIfFull();
+            Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
+            table.setRemovedBlockCount(table.getRemovedBlockCount() + 1);
+        }
+    }
+
+    /** {@code earlierBlockCount} of the uploaded blocks belong to the changes before {@code change}. */
+    private void writeUploadedBlocks(TableChange change, int earlierBlockCount) {
+        PreparedTable.Builder table = getTable(change.getTable());
+        int writtenCount = table.getBlockCount() - change.getStagedBlockCount();
+        if (writtenCount == change.getAddedBlocksCount()) {
+            return;
+        }
+        Iterator<BlockLocation> locations = BlockRegistry.locateBlocksFrom(
+                request.getInternal().getUploadsList(), earlierBlockCount + writtenCount);
+        byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), change.getTable());
+        for (NewBlock block : change.getAddedBlocksList().subList(writtenCount, change.getAddedBlocksCount())) {
+            endStepIfFull();
+            long blockId = table.getFirstBlockId() + table.getBlockCount();
+            Committer.putBlock(decision, tableKey, blockId, database.getVersion() + 1, block, locations.next());
+            table.setBlockCount(table.getBlockCount() + 1);
+        }
+    }
+
+    private void writeJournal(IntFunction<Iterator<JournalEntry>> journal) {
         Iterator<JournalEntry> entries = journal.apply(prepared.getNextBatchIndex());
         for (int index = prepared.getNextBatchIndex();
                 index < request.getCommit().getBatchCount();
                 index++) {
-            if (decision.getBatch().getSize() >= decision.getStepBytes()) {
-                Databases.putDatabase(
-                        decision, request.getDatabase(), database.setPreparedCommit(prepared.setNextBatchIndex(index)));
-                throw new IncompleteCommitException();
-            }
+            prepared.setNextBatchIndex(index);
+            endStepIfFull();
             JournalEntry entry = entries.hasNext() ? entries.next() : null;
             if (entry == null || entry.getBatch().getIndex() != index) {
                 throw newMismatch("lacks batch " + index);
             }
-            writeBlocks(entry);
+            writeStagedBlocks(entry);
         }
         for (TableChange change : request.getCommit().getChangesList()) {
             PreparedTable.Builder table = getTable(change.getTable());
@@ -116,15 +172,10 @@ public final class StagedCommitter {
                         + "', which differ from the " + change.getStagedBlockCount() + " that the commit names");
             }
         }
-        return Committer.decideCommit(
-                decision,
-                request,
-                database.clearPreparedCommit()
-                        .setNextBlockId(prepared.getFirstBlockId())
-                        .build());
+        prepared.setIsJournalVerified(true);
     }
 
-    private void writeBlocks(JournalEntry entry) {
+    private void writeStagedBlocks(JournalEntry entry) {
         Iterator<BlockLocation> locations =
                 BlockRegistry.locateBlocks(entry.getUploadsList()).iterator();
         for (TableChange change : entry.getBatch().getChangesList()) {
@@ -169,7 +220,8 @@ public final class StagedCommitter {
         database.setPreparedCommit(prepared).setNextBlockId(blockId);
     }
 
-    private static ByteString computeFingerprint(Commit commit, long journalRevision) {
+    private static ByteString computeFingerprint(Request request, long journalRevision) {
+        Commit commit = request.getCommit();
         HashStream128 stream = Hashing.murmur3_128().hashStream();
         stream.putString(commit.getTransaction().getId())
                 .putLong(journalRevision)
@@ -177,8 +229,14 @@ public final class StagedCommitter {
         for (TableChange change : commit.getChangesList()) {
             stream.putString(change.getTable())
                     .putInt(change.getStagedBlockCount())
-                    .putInt(change.getAddedBlocksCount());
+                    .putInt(change.getAddedBlocksCount())
+                    .putInt(change.getRemovedBlockIdsCount());
+            for (int index = 0; index < change.getRemovedBlockIdsCount(); index++) {
+                stream.putLong(change.getRemovedBlockIds(index));
+            }
         }
+        // An object is uploaded for one request, so its name stands for the added blocks.
+        request.getInternal().getUploadsList().forEach(upload -> stream.putString(upload.getObject()));
         return BlockCodec.encodeHash(stream.get());
     }
 }

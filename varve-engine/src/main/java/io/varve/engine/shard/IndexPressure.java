@@ -1,0 +1,50 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.index.Index;
+import io.varve.engine.index.IndexWriter;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Measures how far a leader's checkpoints and merges are behind its commits. Confined to the event loop. */
+final class IndexPressure {
+    /** Also bounds the log that a standby holds and that a takeover replays. */
+    private static final long MAX_MEMORY_TABLE_BYTES = 128 << 20;
+
+    /** Every lookup tests each run of its family. A family of 100 million entries has about 11 once merges end. */
+    private static final int MAX_RUN_COUNT = 48;
+
+    private final Index index;
+    private final IndexWriter indexWriter;
+    private final AtomicLong freeNodeBytes;
+    private long chargedBytes;
+    private boolean isClosed;
+
+    /** {@code freeNodeBytes} is the heap that all leaders of the node may still use for memory tables. */
+    IndexPressure(Index index, IndexWriter indexWriter, AtomicLong freeNodeBytes) {
+        this.index = index;
+        this.indexWriter = indexWriter;
+        this.freeNodeBytes = freeNodeBytes;
+    }
+
+    /** Returns the larger backlog as a fraction of its limit. From 1 on, the shard must add no more to it. */
+    double measureBacklog() {
+        return isClosed
+                ? 0
+                : Math.max(measureMemoryBacklog(), (double) indexWriter.getMergingRunCount() / MAX_RUN_COUNT);
+    }
+
+    /** A shard may hold as much as the node has free, so one whose checkpoints hang leaves room for the others. */
+    double measureMemoryBacklog() {
+        chargeBytes(isClosed ? 0 : index.getMemoryTableBytes());
+        return (double) chargedBytes / Math.max(1, Math.min(MAX_MEMORY_TABLE_BYTES, freeNodeBytes.get()));
+    }
+
+    void close() {
+        isClosed = true;
+        chargeBytes(0);
+    }
+
+    private void chargeBytes(long byteCount) {
+        freeNodeBytes.addAndGet(chargedBytes - byteCount);
+        chargedBytes = byteCount;
+    }
+}

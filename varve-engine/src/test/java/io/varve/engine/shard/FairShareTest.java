@@ -1,0 +1,107 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FairShareTest {
+    private static final String NEIGHBOR = "neighbor";
+    private static final int SMALL_BYTES = 2 << 10;
+    private static final int LARGE_BYTES = 64 << 10;
+
+    private final ShardFixture fixture = new ShardFixture(5, EngineOptions.DEFAULT);
+    private final VirtualEnvironment environment = fixture.environment;
+    private final ShardFixture.TestNode leader = fixture.startLeaderWithDatabase();
+    private final List<CompletableFuture<Response>> floodResponses = new ArrayList<>();
+    private final List<CompletableFuture<Response>> neighborResponses = new ArrayList<>();
+
+    FairShareTest() {
+        leader.connection.setFixedLatency(Duration.ofMillis(40));
+        leader.execute(
+                fixture.newRequest().setDatabase(NEIGHBOR).setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        environment.runFor(Duration.ofHours(1));
+    }
+
+    @Test
+    void floodOfLargeBlocksIsUploadedUntilItEnds() {
+        sendCommits(1, LARGE_BYTES, SMALL_BYTES);
+
+        assertThat(floodResponses.subList(50, floodResponses.size()))
+                .allMatch(response -> Failures.hasCode(response.join(), FailureCode.UPLOAD_REQUIRED));
+        assertCommitted(neighborResponses);
+        environment.runFor(Duration.ofSeconds(1));
+        assertThat(leader.execute(newCommit(newBlock(LARGE_BYTES))).hasReceipt())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, LARGE_BYTES})
+    void largeBlocksStayInlineIfNeighborsAreIdleOrWriteAsMuch(int neighborBytes) {
+        sendCommits(1, LARGE_BYTES, neighborBytes);
+
+        assertCommitted(floodResponses);
+        assertCommitted(neighborResponses);
+    }
+
+    @Test
+    void floodOfSmallCommitsWaitsInOrderWhileNeighborsDoNot() {
+        sendCommits(6, 15 << 10, SMALL_BYTES);
+
+        assertCommitted(neighborResponses);
+        assertThat(floodResponses.get(floodResponses.size() - 1)).isNotDone();
+        assertThat(environment.await(Futures.collectResults(floodResponses)))
+                .allMatch(Response::hasReceipt)
+                .extracting(response -> response.getReceipt().getVersion())
+                .isSorted();
+    }
+
+    /** Sends commits for 250 ms, and then waits for two store round trips. The neighbor sends 500 a second, or none. */
+    private void sendCommits(int floodCommitsPerMilli, int floodBytes, int neighborBytes) {
+        NewBlock floodBlock = newBlock(floodBytes);
+        NewBlock neighborBlock = newBlock(neighborBytes);
+        for (int millis = 0; millis < 250; millis++) {
+            for (int index = 0; index < floodCommitsPerMilli; index++) {
+                floodResponses.add(
+                        leader.shard.executeAsLeader(newCommit(floodBlock).build()));
+            }
+            if (neighborBytes > 0 && millis % 2 == 0) {
+                neighborResponses.add(leader.shard.executeAsLeader(
+                        newCommit(neighborBlock).setDatabase(NEIGHBOR).build()));
+            }
+            environment.runFor(Duration.ofMillis(1));
+        }
+        environment.runFor(Duration.ofMillis(80));
+    }
+
+    private Request.Builder newCommit(NewBlock block) {
+        Request.Builder request = fixture.newCommit();
+        request.getCommitBuilder().getChangesBuilder(0).addAddedBlocks(block);
+        return request;
+    }
+
+    private NewBlock newBlock(int byteCount) {
+        byte[] content = new byte[byteCount];
+        environment.getRandom().nextBytes(content);
+        return BlockCodec.compressBlock(content).build();
+    }
+
+    private static void assertCommitted(List<CompletableFuture<Response>> responses) {
+        assertThat(responses)
+                .allMatch(response -> response.isDone() && response.join().hasReceipt());
+    }
+}

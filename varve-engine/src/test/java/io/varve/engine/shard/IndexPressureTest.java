@@ -1,0 +1,96 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class IndexPressureTest {
+    private static final long NODE_BYTES = 4 << 20;
+
+    private final ShardFixture fixture =
+            new ShardFixture(6, EngineOptions.DEFAULT.withCheckpointInterval(Duration.ofMillis(100)));
+    private final VirtualEnvironment environment = fixture.environment;
+    private final ShardFixture.TestNode leader = fixture.startNode();
+
+    IndexPressureTest() {
+        leader.freeMemoryTableBytes.set(NODE_BYTES);
+        environment.await(leader.startTakeover());
+        for (String name : List.of(ShardFixture.DATABASE, "neighbor")) {
+            leader.execute(
+                    fixture.newRequest().setDatabase(name).setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        }
+    }
+
+    @Test
+    void hangingCheckpointRefusesTheDominantDatabaseFirstAndLeavesHalfOfTheNodeBudget() {
+        leader.connection.holdRequests("put .*/index/.*");
+
+        commitUntilOverloaded(ShardFixture.DATABASE, 100);
+        assertThat(leader.execute(fixture.newCommit("a").setDatabase("neighbor"))
+                        .hasReceipt())
+                .isTrue();
+        environment.runFor(Duration.ofSeconds(6));
+        commitUntilOverloaded("neighbor", 100);
+        assertThat(leader.freeMemoryTableBytes.get()).isBetween(NODE_BYTES * 2 / 5, NODE_BYTES / 2);
+
+        leader.connection.releaseRequests();
+        environment.runFor(Duration.ofSeconds(2));
+        assertThat(leader.freeMemoryTableBytes.get()).isGreaterThan(NODE_BYTES * 9 / 10);
+        assertThat(leader.execute(fixture.newCommit("a")).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void largeCommitWaitsForTheCheckpointAndAnEndedEpochReturnsItsBytes() {
+        Request.Builder commit = leader.uploadBlocks(fixture.newCommit(
+                IntStream.range(0, 30_000).mapToObj(Integer::toString).toArray(String[]::new)));
+        leader.connection.holdRequests("put .*/index/.*");
+
+        CompletableFuture<Response> response = leader.shard.executeAsLeader(commit.build());
+        environment.runFor(Duration.ofSeconds(3));
+        assertThat(response).isNotDone();
+        assertThat(leader.freeMemoryTableBytes.get()).isGreaterThan(NODE_BYTES * 2 / 5);
+
+        environment.await(leader.shard.stepDown());
+        assertThat(environment.await(response).getFailure().getCode()).isEqualTo(FailureCode.LEADERSHIP_LOST);
+        assertThat(leader.freeMemoryTableBytes).hasValue(NODE_BYTES);
+    }
+
+    @Test
+    void hangingMergesRefuseCommitsUntilTheyCatchUp() {
+        leader.connection.holdRequests("get .*/index/.*");
+
+        commitUntilOverloaded(ShardFixture.DATABASE, 1);
+        assertThat(leader.freeMemoryTableBytes.get()).isGreaterThan(NODE_BYTES * 9 / 10);
+
+        leader.connection.releaseRequests();
+        environment.runFor(Duration.ofSeconds(15));
+        assertThat(leader.execute(fixture.newCommit("a")).hasReceipt()).isTrue();
+    }
+
+    private void commitUntilOverloaded(String database, int concurrency) {
+        for (int round = 0; round < 2000 / concurrency + 100; round++) {
+            List<Response> responses =
+                    environment.await(Futures.collectResults(Stream.generate(() -> leader.shard.executeAsLeader(
+                                    fixture.newCommit("a").setDatabase(database).build()))
+                            .limit(concurrency)
+                            .toList()));
+            if (responses.stream().anyMatch(response -> Failures.hasCode(response, FailureCode.OVERLOADED))) {
+                return;
+            }
+            assertThat(responses).allMatch(Response::hasReceipt);
+        }
+        throw new AssertionError("No commit to database '" + database + "' was refused");
+    }
+}
