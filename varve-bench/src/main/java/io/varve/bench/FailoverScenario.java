@@ -22,18 +22,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** Stops the busiest database's leader once in each third of the window, and then brings that node back. */
-final class FailoverScenario implements Scenario {
+/** Stops the busiest database's leader once in each phase of the window, and then brings that node back. */
+class FailoverScenario implements Scenario {
     private static final long SIGNAL_DELAY_MICROS = 500_000;
     private static final long MAX_OUTAGE_MICROS = 3_000_000;
     private static final int MIN_DURATION_SECONDS = 9;
 
-    private record Outage(Signal signal, Window down, Window phase) {}
+    private record Trial(String name, Window down, Window phase) {}
 
     private final LoadSpec spec;
     private final PrintWriter progress;
     private final int[] shards;
-    private final List<Outage> outages = new ArrayList<>();
+    private final List<Trial> trials = new ArrayList<>();
 
     FailoverScenario(LoadSpec spec, PrintWriter progress) {
         checkArgument(
@@ -45,6 +45,10 @@ final class FailoverScenario implements Scenario {
         this.shards = new int[spec.traffic().databaseCount()];
     }
 
+    List<Outage> planOutages(LocalCluster cluster) {
+        return List.of(Signal.values());
+    }
+
     @Override
     public void runBesideLoad(Deployment deployment, RunClock clock) {
         LocalCluster cluster = deployment.findLocalCluster().orElseThrow();
@@ -53,21 +57,22 @@ final class FailoverScenario implements Scenario {
                 shards,
                 index -> Requests.getShard(
                         spec.getDatabaseName(index), status.shards().size()));
-        long phaseMicros = (spec.window().endMicros() - spec.window().startMicros()) / Signal.values().length;
-        for (Signal signal : Signal.values()) {
-            long phaseStart = spec.window().startMicros() + outages.size() * phaseMicros;
+        List<Outage> outages = planOutages(cluster);
+        long phaseMicros = (spec.window().endMicros() - spec.window().startMicros()) / outages.size();
+        for (Outage outage : outages) {
+            long phaseStart = spec.window().startMicros() + trials.size() * phaseMicros;
             Window phase = new Window(phaseStart, phaseStart + phaseMicros);
             clock.waitUntil(phaseStart + SIGNAL_DELAY_MICROS);
             ServerProcess leader = cluster.findLeader(shards[0]);
-            progress.println("Sending " + signal + " to " + leader.getName());
+            progress.println("Applying " + outage.name() + " to " + leader.getName());
             Window down =
                     new Window(clock.getMicros(), clock.getMicros() + Math.min(MAX_OUTAGE_MICROS, phaseMicros / 2));
             checkState(
                     down.endMicros() <= phase.endMicros(),
                     "The previous node came back too late for %s; use a longer --duration",
-                    signal);
-            signal.stopNode(leader, () -> clock.waitUntil(down.endMicros()));
-            outages.add(new Outage(signal, down, phase));
+                    outage.name());
+            outage.stopNode(leader, () -> clock.waitUntil(down.endMicros()));
+            trials.add(new Trial(outage.name().toLowerCase(Locale.ROOT), down, phase));
         }
     }
 
@@ -75,9 +80,9 @@ final class FailoverScenario implements Scenario {
     public Report createReport(List<OperationLog> logs) {
         Report stalls = new Report();
         Report details = new Report();
-        for (Outage outage : outages) {
-            String name = outage.signal().name().toLowerCase(Locale.ROOT);
-            Window down = outage.down();
+        for (Trial trial : trials) {
+            String name = trial.name();
+            Window down = trial.down();
             // Commits that were in flight at the signal are the first to stall.
             Window affected = new Window(down.startMicros() - SIGNAL_DELAY_MICROS, down.endMicros());
             stalls.put(name, WriteStalls.findLongestMillis(logs, shards, affected));
@@ -90,7 +95,7 @@ final class FailoverScenario implements Scenario {
                             .put("outage_seconds", down.getSeconds())
                             .putAll(new LoadSummary(spec.withWindow(affected), logs)
                                     .toReport()
-                                    .selectFields("commit_p99_ms", "commit_max_ms", "read_p99_ms"))
+                                    .selectFields("commit_p99_ms", "commit_max_ms", "read_p99_ms", "read_max_ms"))
                             .put(
                                     "rejoin_write_stall_ms",
                                     WriteStalls.findLongestMillis(
@@ -98,7 +103,7 @@ final class FailoverScenario implements Scenario {
                                             shards,
                                             new Window(
                                                     down.endMicros(),
-                                                    outage.phase().endMicros()))));
+                                                    trial.phase().endMicros()))));
         }
         return new Report().put("write_stall_ms", stalls).put("outages", details);
     }

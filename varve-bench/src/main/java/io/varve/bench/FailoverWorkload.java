@@ -6,14 +6,23 @@ import io.varve.bench.load.LoadSpec;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.BenchOptions;
 import io.varve.bench.run.LoadRun;
+import io.varve.cluster.ProxyNetwork;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "failover",
         description = "fleet, while the leader of the busiest database gets SIGSTOP, SIGTERM and SIGKILL.")
 final class FailoverWorkload extends Workload {
+    @Option(
+            names = "--partition",
+            description =
+                    "Sends no signals. Cuts 30%% of the nodes off instead, in four ways, with proxies on all links.")
+    private boolean isPartitioned;
+
     @Override
     Duration getDefaultDuration() {
         return Duration.ofSeconds(30);
@@ -23,6 +32,12 @@ final class FailoverWorkload extends Workload {
     Report createReport(BenchOptions options) throws IOException {
         checkArgument(!options.hasEndpoints(), "failover signals only nodes that it started, and excludes --endpoints");
         LoadSpec spec = createSpec(options, options.overrideTraffic(FleetWorkload.TRAFFIC));
-        return LoadRun.runLoad(options, spec, new FailoverScenario(spec, getProgressWriter()), getProgressWriter());
+        try (ProxyNetwork network = new ProxyNetwork()) {
+            PrintWriter progress = getProgressWriter();
+            FailoverScenario scenario = isPartitioned
+                    ? new PartitionScenario(spec, progress, network)
+                    : new FailoverScenario(spec, progress);
+            return LoadRun.runLoad(options, spec, scenario, progress);
+        }
     }
 }

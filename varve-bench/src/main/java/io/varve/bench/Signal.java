@@ -3,13 +3,13 @@ package io.varve.bench;
 import io.varve.cluster.ServerProcess;
 
 /** A way to stop a node. SIGSTOP is first because a resumed node, unlike a restarted one, needs no time to warm up. */
-enum Signal {
+enum Signal implements Outage {
     SIGSTOP,
     SIGTERM,
     SIGKILL;
 
-    /** Stops {@code node}, runs {@code waitForOutageEnd}, and then resumes or restarts the node. */
-    void stopNode(ServerProcess node, Runnable waitForOutageEnd) {
+    @Override
+    public void stopNode(ServerProcess node, Runnable waitForOutageEnd) {
         switch (this) {
             case SIGSTOP -> node.getProcess().pause();
             case SIGTERM -> node.getProcess().terminate();

@@ -117,13 +117,13 @@ final class Router {
         return isReplaced ? poller.getTimeNanos() - route.changeNanos() : -1;
     }
 
-    /** Asks the standby, which is the first to know of a takeover, for the shard's leader. */
+    /** Asks the standby, which is the first to know of a takeover, for the shard's leader. It may have failed too. */
     void refreshRoute(Selection selection, long intervalNanos) {
         NodeState standby = shardMap.getRoute(selection.shard()).standby();
-        probeNode(
-                standby == null || standby.isSuspected() ? selection.node() : standby,
-                selection.shard(),
-                intervalNanos);
+        NodeState source =
+                standby == null || standby.isSuspected() ? selectNextNode(standby, selection.leader()) : standby;
+        source.detectSilence(0, poller.getTimeNanos());
+        probeNode(source, selection.shard(), intervalNanos);
     }
 
     /** Sends the probes that an attempt, unanswered since {@code sendNanos}, justifies. */

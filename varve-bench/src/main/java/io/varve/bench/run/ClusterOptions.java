@@ -92,18 +92,21 @@ final class ClusterOptions {
     }
 
     /** Memory is touched before the run, because page faults on a virtual machine would dominate the tail. */
-    ClusterConfig createConfig(Path directory, LoadSpec spec, long extraStoredBytes) {
+    ClusterConfig createConfig(Path directory, LoadSpec spec, Scenario scenario) {
         Traffic traffic = spec.traffic();
         double commitCount = traffic.commitsPerSecond() * spec.window().endMicros() / 1e6;
         long storeMib = 256
-                + (extraStoredBytes >> 20)
+                + (scenario.getStoredBytes() >> 20)
                 + ((long) (commitCount * (traffic.blockSizes().getMeanBytes() + METADATA_BYTES)) >> 20);
         ClusterConfig config = new ClusterConfig(directory).nodeCount(nodeCount).shardCount(shardCount);
         long heapMib = Math.min(4096, MEMORY_MIB / 4 / nodeCount);
         return config.profile(LatencyProfile.parseName(profileName))
-                .nodeJvmOptions(
-                        Stream.concat(Stream.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"), nodeJvmOptions.stream())
-                                .toList())
+                .nodeJvmOptionsByName(name -> Stream.of(
+                                List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"),
+                                nodeJvmOptions,
+                                scenario.createJvmOptions(name))
+                        .flatMap(List::stream)
+                        .toList())
                 .nodeArguments(nodeArguments)
                 .secured(isSecured)
                 .durableStore(isStoreOnDisk)

@@ -32,9 +32,9 @@ public final class Deployment implements AutoCloseable {
     private final Credentials credentials;
     private final VarveClient client;
 
-    Deployment(BenchOptions options, LoadSpec spec, long extraStoredBytes, Path directory) {
+    Deployment(BenchOptions options, LoadSpec spec, Scenario scenario, Path directory) {
         if (options.endpoints == null) {
-            cluster = LocalCluster.start(options.cluster.createConfig(directory, spec, extraStoredBytes));
+            cluster = LocalCluster.start(options.cluster.createConfig(directory, spec, scenario));
             endpoints = cluster.getEndpoints();
             simulators = List.of(URI.create("http://" + cluster.getSimulator().getAddress()));
             options.cluster.injectFaults(cluster.getSimulatorControl());

@@ -91,7 +91,7 @@ public final class LoadRun {
 
     private Report runPhases(Optional<PeerRun> peer) throws IOException {
         progress.println((options.hasEndpoints() ? "Connecting" : "Starting a cluster") + "; logs are in " + directory);
-        try (Deployment deployment = new Deployment(options, spec, scenario.getStoredBytes(), directory)) {
+        try (Deployment deployment = new Deployment(options, spec, scenario, directory)) {
             progress.println("Creating " + spec.traffic().databaseCount() + " databases");
             deployment.createDatabases(
                     IntStream.range(0, spec.traffic().databaseCount()).mapToObj(spec::getDatabaseName));
@@ -118,7 +118,11 @@ public final class LoadRun {
 
     private Measurement measureLoad(Deployment deployment) throws IOException {
         try (WorkerGroup workers = startWorkers(
-                        "worker", ClientDriver.class, deployment.getEndpoints(), deployment.getCredentials(), spec);
+                        Scenario.WORKER_GROUP,
+                        ClientDriver.class,
+                        deployment.getEndpoints(),
+                        deployment.getCredentials(),
+                        spec);
                 WorkerGroup reference = startReference(deployment)) {
             List<WorkerGroup> groups = reference == null ? List.of(workers) : List.of(workers, reference);
             groups.forEach(WorkerGroup::waitUntilReady);
@@ -157,8 +161,11 @@ public final class LoadRun {
     private WorkerGroup startWorkers(
             String name, Class<? extends Driver> driver, String address, Credentials credentials, LoadSpec load)
             throws IOException {
+        List<String> jvmOptions = name.equals(Scenario.WORKER_GROUP) ? scenario.createJvmOptions(name) : List.of();
         return new WorkerGroup(
-                logFile -> new JavaCommand(driver.getName(), logFile).credentials(credentials),
+                logFile -> new JavaCommand(driver.getName(), logFile)
+                        .addJvmOptions(jvmOptions)
+                        .credentials(credentials),
                 address,
                 load,
                 directory.resolve(name));

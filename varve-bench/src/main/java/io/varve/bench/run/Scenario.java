@@ -10,6 +10,7 @@ import java.util.List;
 /** What a workload does beside its open-loop load, such as stopping nodes. An instance serves one run. */
 public interface Scenario {
     Scenario NONE = new Scenario() {};
+    String WORKER_GROUP = "worker";
 
     /** Returns how many bytes the scenario adds to the store, for which the simulator preallocates memory. */
     default long getStoredBytes() {
@@ -19,6 +20,11 @@ public interface Scenario {
     /** Limits the reference writes a second, which stay in the simulator's memory. */
     default int getMaxReferenceRate() {
         return Integer.MAX_VALUE;
+    }
+
+    /** Returns further JVM options for the node {@code name}, or for all workers if it is {@link #WORKER_GROUP}. */
+    default List<String> createJvmOptions(String name) {
+        return List.of();
     }
 
     /** Runs before the load starts. {@code directory} holds the logs of the run's processes. */

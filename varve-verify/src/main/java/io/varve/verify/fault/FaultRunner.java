@@ -2,6 +2,7 @@ package io.varve.verify.fault;
 
 import io.varve.client.VarveClient;
 import io.varve.cluster.LocalCluster;
+import io.varve.cluster.ProxyNetwork;
 import io.varve.cluster.ServerProcess;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.Recorder;

@@ -1,12 +1,9 @@
 package io.varve.verify.fault;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.google.common.net.HostAndPort;
 import io.varve.client.VarveClient;
 import io.varve.cluster.ClusterConfig;
 import io.varve.cluster.LocalCluster;
-import io.varve.cluster.ServerProcess;
+import io.varve.cluster.ProxyNetwork;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.simulator.LatencyProfile;
 import io.varve.storage.ObjectStore;
@@ -70,14 +67,8 @@ public final class FaultTestRun {
                 .nodeJvmOptionsByName(this::getJvmOptions);
         try (LocalCluster cluster = LocalCluster.start(config);
                 VarveClient client = VarveClient.connect(cluster.getEndpoints())) {
-            for (ServerProcess node : cluster.getNodes()) {
-                network.addNode(
-                        node.getName(),
-                        HostAndPort.fromString(node.getAddress()).getPort());
-                checkState(
-                        !usesProxies() || network.hasConnection(node.getName()),
-                        "%s bypasses its proxy, so cuts would have no effect",
-                        node.getName());
+            if (usesProxies()) {
+                network.addNodes(cluster.getNodes());
             }
             WorkerPool workers = new WorkerPool(cluster, options, recorder, this::getJvmOptions);
             injectFaults(cluster, workers, client);

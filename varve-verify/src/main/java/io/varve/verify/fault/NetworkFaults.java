@@ -1,7 +1,7 @@
 package io.varve.verify.fault;
 
+import io.varve.cluster.ProxyNetwork.Link;
 import io.varve.cluster.ServerProcess;
-import io.varve.verify.fault.ProxyNetwork.Link;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,4 +1,4 @@
-package io.varve.verify.fault;
+package io.varve.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;

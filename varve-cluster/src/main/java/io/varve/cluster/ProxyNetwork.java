@@ -1,7 +1,9 @@
-package io.varve.verify.fault;
+package io.varve.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,7 +28,7 @@ import java.util.regex.Pattern;
  * Cuts links between local processes without privileges. Each process reaches the nodes through its own HTTP CONNECT
  * proxy, which thus knows both ends of every connection. A cut holds bytes back, as TCP does while packets are lost.
  */
-final class ProxyNetwork implements AutoCloseable {
+public final class ProxyNetwork implements AutoCloseable {
     private static final Pattern CONNECT_REQUEST = Pattern.compile("CONNECT 127\\.0\\.0\\.1:(\\d{1,5}) ");
     private static final int MAX_REQUEST_BYTES = 4096;
     private static final int BUFFER_BYTES = 64 * 1024;
@@ -39,8 +41,8 @@ final class ProxyNetwork implements AutoCloseable {
     private final Set<Link> cutLinks = new HashSet<>();
 
     /** One direction between two processes. */
-    record Link(String sender, String receiver) {
-        Link reverse() {
+    public record Link(String sender, String receiver) {
+        public Link reverse() {
             return new Link(receiver, sender);
         }
     }
@@ -48,7 +50,7 @@ final class ProxyNetwork implements AutoCloseable {
     private record Tunnel(String caller, Socket callerSocket, Socket nodeSocket) {}
 
     /** Starts the proxy of {@code process}, and returns the JVM options that make gRPC use it. */
-    List<String> startProxy(String process) {
+    public List<String> startProxy(String process) {
         try {
             ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
             listeners.add(listener);
@@ -66,16 +68,23 @@ final class ProxyNetwork implements AutoCloseable {
         nodeNamesByPort.put(port, name);
     }
 
-    boolean hasConnection(String caller) {
-        return tunnels.stream().anyMatch(tunnel -> tunnel.caller().equals(caller));
+    /** Registers {@code nodes}, which must have connected to each other through their proxies. */
+    public void addNodes(List<ServerProcess> nodes) {
+        for (ServerProcess node : nodes) {
+            checkState(
+                    tunnels.stream().anyMatch(tunnel -> tunnel.caller().equals(node.getName())),
+                    "%s bypasses its proxy, so cuts would have no effect",
+                    node.getName());
+            addNode(node.getName(), HostAndPort.fromString(node.getAddress()).getPort());
+        }
     }
 
-    synchronized void cutLinks(Collection<Link> links) {
+    public synchronized void cutLinks(Collection<Link> links) {
         cutLinks.addAll(links);
     }
 
     /** Ends all cuts. The held bytes arrive late, or are lost with their connections if {@code resetConnections}. */
-    synchronized void healLinks(boolean resetConnections) {
+    public synchronized void healLinks(boolean resetConnections) {
         for (Tunnel tunnel : tunnels) {
             if (resetConnections && (isCut(tunnel, true) || isCut(tunnel, false))) {
                 closeTunnel(tunnel);
