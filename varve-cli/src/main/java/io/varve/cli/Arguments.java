@@ -22,6 +22,15 @@ final class Arguments {
 
     private Arguments() {}
 
+    /** Returns the first argument after the global options, or an empty string. */
+    static String findCommandName(List<String> arguments) {
+        int index = 0;
+        while (index < arguments.size() && isGlobalOption(getOptionName(arguments.get(index)))) {
+            index += arguments.get(index).contains("=") ? 1 : 2;
+        }
+        return index < arguments.size() ? arguments.get(index) : "";
+    }
+
     /** Moves global options behind the subcommand, which declares them. */
     static String[] normalizeArguments(CommandLine root, List<String> arguments) {
         arguments.forEach(Arguments::checkDecoded);
@@ -35,7 +44,7 @@ final class Arguments {
             if (subcommand != null) {
                 command = subcommand;
                 normalized.add(remaining.pop());
-            } else if ((UNIVERSAL_OPTIONS.contains(name) || name.equals(STORE_OPTION)) && remaining.size() > 1) {
+            } else if (isGlobalOption(name) && remaining.size() > 1) {
                 String option = remaining.pop();
                 globalOptions.add(option.equals(name) ? name + "=" + remaining.pop() : option);
             } else {
@@ -70,6 +79,10 @@ final class Arguments {
                 "Argument '%s' is not valid in the locale's encoding %s",
                 argument,
                 System.getProperty("native.encoding"));
+    }
+
+    private static boolean isGlobalOption(String name) {
+        return UNIVERSAL_OPTIONS.contains(name) || name.equals(STORE_OPTION);
     }
 
     private static String getOptionName(String argument) {

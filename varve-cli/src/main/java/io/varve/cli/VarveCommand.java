@@ -62,8 +62,10 @@ import picocli.CommandLine.Model.OptionSpec;
             "3:Version conflict, no effect",
             "4:Uncertain outcome",
             "5:The key or request id was already used for other content"
-        },
-        subcommands = {
+        })
+public final class VarveCommand {
+    private static final long INTERRUPT_TIMEOUT_SECONDS = 10;
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
@@ -96,12 +98,7 @@ import picocli.CommandLine.Model.OptionSpec;
             FaultTestCommand.class,
             RecordHistoryCommand.class,
             CheckHistoryCommand.class,
-            SimulateCommand.class,
-            CompletionCommand.class,
-            CommandLine.HelpCommand.class
-        })
-public final class VarveCommand {
-    private static final long INTERRUPT_TIMEOUT_SECONDS = 10;
+            SimulateCommand.class);
 
     private final Invocation invocation;
 
@@ -131,13 +128,15 @@ public final class VarveCommand {
     static int executeCommand(Invocation invocation, List<String> arguments) {
         ErrorReporter reporter = new ErrorReporter(invocation);
         try {
-            CommandLine commandLine = new CommandLine(new VarveCommand(invocation))
+            String commandName = Arguments.findCommandName(arguments);
+            CompletableFuture<Void> libraries = LibraryLoader.startLoading(commandName);
+            CommandLine commandLine = addSubcommands(new CommandLine(new VarveCommand(invocation)), commandName)
                     // A key or a message may start with "@".
                     .setExpandAtFiles(false)
                     .setCaseInsensitiveEnumValuesAllowed(true)
                     .registerConverter(Duration.class, new DurationConverter())
                     .registerConverter(RequestId.class, Arguments.createConverter(RequestId::parse))
-                    .setExecutionStrategy(VarveCommand::executeParsed)
+                    .setExecutionStrategy(parseResult -> executeParsed(parseResult, libraries))
                     .setOut(new PrintWriter(invocation.getStdout(), true, StandardCharsets.UTF_8))
                     .setErr(invocation.getStderr())
                     .setParameterExceptionHandler((error, unused) -> reporter.reportUsageError(error))
@@ -157,7 +156,19 @@ public final class VarveCommand {
         return invocation;
     }
 
-    private static int executeParsed(CommandLine.ParseResult parseResult) {
+    /** Adds only the subcommand {@code name} if there is one, because picocli takes 0.3 s to model all of them. */
+    private static CommandLine addSubcommands(CommandLine root, String name) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            if (subcommand.getAnnotation(Command.class).name().equals(name)) {
+                return root.addSubcommand(subcommand);
+            }
+        }
+        SUBCOMMANDS.forEach(root::addSubcommand);
+        return root.addSubcommand(CompletionCommand.class).addSubcommand(CommandLine.HelpCommand.class);
+    }
+
+    private static int executeParsed(CommandLine.ParseResult parseResult, CompletableFuture<Void> libraries) {
+        libraries.join();
         for (CommandLine command : parseResult.asCommandLineList()) {
             Object storeUri = command.getParseResult().<Object>matchedOptionValue("--store", "");
             if (SimulatedStore.isSimulatorUri(storeUri.toString())) {

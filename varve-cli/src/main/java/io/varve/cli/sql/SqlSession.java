@@ -63,7 +63,7 @@ public final class SqlSession implements AutoCloseable {
         }
     }
 
-    /** Opens a session in the background, because loading DuckDB takes as long as connecting to a cluster. */
+    /** Opens a session in the background, because that takes as long as connecting to a cluster. */
     public static CompletableFuture<SqlSession> openAsync() {
         return CompletableFuture.supplyAsync(() -> {
             try {

@@ -1,5 +1,6 @@
 package io.varve.protocol.grpc;
 
+import java.util.concurrent.TimeUnit;
 import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
@@ -9,6 +10,7 @@ import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.varve.protocol.Limits;
 
 /** The settings that both ends of an Exchange stream share. */
@@ -29,6 +31,19 @@ public final class GrpcSettings {
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     private GrpcSettings() {}
+
+    /** Initializes gRPC and Netty, so that the first connection opens sooner. The channel stays idle and opens no socket. */
+    public static void loadLibraries() {
+        EventLoopGroup eventLoops = newEventLoopGroup("varve-loader", 1);
+        NettyChannelBuilder.forAddress("localhost", 1)
+                .eventLoopGroup(eventLoops)
+                .channelType(CHANNEL_TYPE)
+                .directExecutor()
+                .usePlaintext()
+                .build()
+                .shutdownNow();
+        eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
 
     /** Returns daemon threads that start on first use. */
     public static EventLoopGroup newEventLoopGroup(String name, int threadCount) {
