@@ -1,5 +1,8 @@
 package io.varve.cli;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
 import io.varve.protocol.BlockCodec;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;

@@ -21,9 +21,13 @@ public final class Block {
         try {
             return new Block(new BlockInfo(stored.getBlock()), BlockCodec.decompressBlock(stored));
         } catch (IllegalArgumentException e) {
-            throw new RejectedException(Failures.newFailure(FailureCode.CORRUPT_DATA, String.valueOf(e.getMessage()))
-                    .build());
+            throw describeCorruption(e);
         }
+    }
+
+    static RejectedException describeCorruption(IllegalArgumentException error) {
+        return new RejectedException(Failures.newFailure(FailureCode.CORRUPT_DATA, String.valueOf(error.getMessage()))
+                .build());
     }
 
     public BlockInfo getInfo() {

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -52,24 +53,41 @@ public final class BlockCodec {
                 "Block " + block.getId(), stored.getData(), block.getUncompressedSize(), block.getContentHash());
     }
 
-    /** Like {@link #decompressBlock}. {@code subject} starts the error message. */
+    /** Like {@link #decompressBlock(BlockContent)}, but writes to the start of {@code target}. */
+    public static void decompressBlock(BlockContent stored, byte[] target) {
+        BlockDescriptor block = stored.getBlock();
+        decompressFrame(
+                "Block " + block.getId(), stored.getData(), block.getUncompressedSize(), block.getContentHash(), target);
+    }
+
+    /** Like {@link #decompressBlock(BlockContent)}. {@code subject} starts the error message. */
     public static byte[] decompressContent(String subject, ByteString frame, int size, ByteString contentHash) {
         checkArgument(
                 size >= 0 && size <= Limits.MAX_UNCOMPRESSED_BLOCK_BYTES,
                 "%s has the invalid uncompressed size %s",
                 subject,
                 size);
-        byte[] content;
-        try {
-            content = Zstd.decompress(frame.toByteArray(), size);
+        byte[] content = new byte[size];
+        decompressFrame(subject, frame, size, contentHash, content);
+        return content;
+    }
+
+    private static void decompressFrame(
+            String subject, ByteString frame, int size, ByteString contentHash, byte[] target) {
+        byte[] input = BufferPool.acquireBuffer(frame.size());
+        frame.copyTo(input, 0);
+        int actualSize;
+        try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
+            actualSize = zstd.decompressByteArray(target, 0, size, input, 0, frame.size());
         } catch (ZstdException e) {
             throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
         }
+        BufferPool.releaseBuffer(input);
         checkArgument(
-                content.length == size && hashContent(content).equals(contentHash),
+                actualSize == size
+                        && encodeHash(Hashing.xxh3_128().hashBytesTo128Bits(target, 0, size)).equals(contentHash),
                 "%s does not match its content hash and size",
                 subject);
-        return content;
     }
 
     /** Returns the XXH3-128 hash of {@code content}. */
@@ -104,9 +122,13 @@ public final class BlockCodec {
         private final byte[] output = new byte[(int) Zstd.compressBound(MAX_BUFFERED_CONTENT_BYTES)];
 
         byte[] compressContent(byte[] content) {
-            return content.length > MAX_BUFFERED_CONTENT_BYTES
-                    ? zstd.compress(content)
-                    : Arrays.copyOf(output, zstd.compress(output, content));
+            if (content.length <= MAX_BUFFERED_CONTENT_BYTES) {
+                return Arrays.copyOf(output, zstd.compress(output, content));
+            }
+            byte[] buffer = BufferPool.acquireBuffer(Math.toIntExact(Zstd.compressBound(content.length)));
+            byte[] compressed = Arrays.copyOf(buffer, zstd.compress(buffer, content));
+            BufferPool.releaseBuffer(buffer);
+            return compressed;
         }
     }
 }

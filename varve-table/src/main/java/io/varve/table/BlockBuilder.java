@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import org.apache.arrow.memory.ArrowBuf;
@@ -13,30 +15,31 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Copies rows into the vectors of one block. Equal rows give equal bytes, which the replay of a keyed append needs. */
-final class BlockBuilder {
+final class BlockBuilder implements AutoCloseable {
     /** With Arrow's framing, fits the stored limit even if incompressible. A change would break replays of keyed appends. */
     static final int TARGET_BYTES = 3_600_000;
 
     private final VectorSchemaRoot rows;
+    private final List<RowRange> deferredRanges = new ArrayList<>();
+    private int rowCount;
     private long dataBits;
+
+    private record RowRange(VectorSchemaRoot source, int start, int count) {}
 
     BlockBuilder(Schema schema, BufferAllocator allocator) {
         rows = VectorSchemaRoot.create(schema, allocator);
     }
 
-    /** Returns the rows, which the caller must close. */
-    VectorSchemaRoot getRows() {
-        return rows;
+    boolean isEmpty() {
+        return rowCount == 0;
     }
 
-    long getDataBytes() {
-        return dataBits / 8;
-    }
-
-    /** Copies as many rows from {@code start} on as fit, and returns their count. An empty block takes at least one. */
-    int appendRows(VectorSchemaRoot source, int start) {
-        int offset = rows.getRowCount();
-        int count = offset == 0 ? 1 : 0;
+    /**
+     * Adds as many rows from {@code start} on as fit, and returns their count. An empty block takes at least one. If {@code
+     * source} {@code isImmutable}, it retains the buffers and leaves the copy to {@link #buildRows}.
+     */
+    int appendRows(VectorSchemaRoot source, int start, boolean isImmutable) {
+        int count = isEmpty() ? 1 : 0;
         int maxCount = source.getRowCount() - start;
         while (count < maxCount) {
             int middle = (count + maxCount + 1) >>> 1;
@@ -47,17 +50,53 @@ final class BlockBuilder {
             }
         }
         dataBits += countBits(source, start, count);
-        for (FieldVector vector : rows.getFieldVectors()) {
-            if (vector instanceof BaseVariableWidthVector strings) {
-                // copyValues writes every offset, so Arrow need not.
-                strings.setLastSet(offset + count - 1);
-            }
-        }
-        rows.setRowCount(offset + count);
-        for (int column = 0; column < rows.getFieldVectors().size(); column++) {
-            copyValues(source.getVector(column), start, rows.getVector(column), offset, count);
+        rowCount += count;
+        if (isImmutable) {
+            deferredRanges.add(new RowRange(source.slice(0), start, count));
+        } else {
+            buildRows();
+            copyRange(new RowRange(source, start, count), rowCount - count);
         }
         return count;
+    }
+
+    /** Returns the rows, which are valid until {@link #close}. */
+    VectorSchemaRoot buildRows() {
+        int offset = rows.getRowCount();
+        for (FieldVector vector : rows.getFieldVectors()) {
+            if (offset == 0) {
+                vector.setInitialCapacity(rowCount);
+                vector.allocateNew();
+            }
+            if (vector instanceof BaseVariableWidthVector strings) {
+                // copyValues writes every offset, so Arrow need not.
+                strings.setLastSet(rowCount - 1);
+            }
+        }
+        rows.setRowCount(rowCount);
+        for (RowRange range : deferredRanges) {
+            copyRange(range, offset);
+            offset += range.count();
+        }
+        releaseRanges();
+        return rows;
+    }
+
+    @Override
+    public void close() {
+        releaseRanges();
+        rows.close();
+    }
+
+    private void releaseRanges() {
+        deferredRanges.forEach(range -> range.source().close());
+        deferredRanges.clear();
+    }
+
+    private void copyRange(RowRange range, int offset) {
+        for (int column = 0; column < rows.getFieldVectors().size(); column++) {
+            copyValues(range.source().getVector(column), range.start(), rows.getVector(column), offset, range.count());
+        }
     }
 
     private static long countBits(VectorSchemaRoot source, int start, int count) {

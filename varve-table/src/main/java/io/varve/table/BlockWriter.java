@@ -29,13 +29,13 @@ final class BlockWriter implements AutoCloseable {
         builder = new BlockBuilder(schema, allocator);
     }
 
-    void writeRows(VectorSchemaRoot rows) {
+    void writeRows(VectorSchemaRoot rows, boolean isImmutable) {
         List<String> actual = describeFields(rows.getSchema());
         List<String> expected = describeFields(schema);
         checkArgument(actual.equals(expected), "rows has the columns %s; expected %s", actual, expected);
         int start = 0;
         while (start < rows.getRowCount()) {
-            start += builder.appendRows(rows, start);
+            start += builder.appendRows(rows, start, isImmutable);
             if (start < rows.getRowCount()) {
                 endBlock();
                 drainBlocks(MAX_PENDING_BLOCKS);
@@ -44,7 +44,7 @@ final class BlockWriter implements AutoCloseable {
     }
 
     void flushBlocks() {
-        if (builder.getRows().getRowCount() > 0) {
+        if (!builder.isEmpty()) {
             endBlock();
         }
         drainBlocks(0);
@@ -54,7 +54,7 @@ final class BlockWriter implements AutoCloseable {
     public void close() {
         // The encoders own memory of the allocator until they end.
         pendingBlocks.forEach(block -> block.handle((result, error) -> true).join());
-        builder.getRows().close();
+        builder.close();
         allocator.close();
     }
 
@@ -68,7 +68,8 @@ final class BlockWriter implements AutoCloseable {
         BlockBuilder block = builder;
         builder = new BlockBuilder(schema, allocator);
         pendingBlocks.add(
-                CompletableFuture.supplyAsync(() -> EncodedBlock.encodeRows(block.getRows(), block.getDataBytes())));
+                CompletableFuture.supplyAsync(() -> {
+try (block) { return EncodedBlock.encodeRows(block.buildRows()); } }));
     }
 
     private void drainBlocks(long maxPendingCount) {

@@ -1,6 +1,9 @@
 package io.varve.table;
 
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.io.ByteArrayOutputStream;
+import java.nio.channels.WritableByteChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -16,15 +19,35 @@ final class EncodedBlock {
         this.metadata = metadata;
     }
 
-    /** Encodes and closes {@code rows}, which hold about {@code dataBytes}. */
-    static EncodedBlock encodeRows(VectorSchemaRoot rows, long dataBytes) {
-        ByteArrayOutputStream content = new ByteArrayOutputStream(
-                Math.toIntExact(dataBytes + 512L * rows.getFieldVectors().size()));
-        try (rows;
-                ArrowStreamWriter writer = new ArrowStreamWriter(rows, null, content)) {
+    static EncodedBlock encodeRows(VectorSchemaRoot rows) {
+        // The first pass only measures, so that the second copies each value once.
+        ByteBuffer content = ByteBuffer.allocate(writeStream(rows, bytes -> bytes.position(bytes.limit())));
+        writeStream(rows, content::put);
+        return new EncodedBlock(content.array(), BlockStatistics.computeMetadata(rows));
+    }
+
+    /** Returns the size of the stream. {@code sink} must consume each buffer fully. */
+    private static int writeStream(VectorSchemaRoot rows, Consumer<ByteBuffer> sink) {
+        WritableByteChannel channel = new WritableByteChannel() {
+            @Override
+            public int write(ByteBuffer bytes) {
+                int size = bytes.remaining();
+                sink.accept(bytes);
+                return size;
+            }
+
+            @Override
+            public boolean isOpen() {
+                return true;
+            }
+
+            @Override
+            public void close() {}
+        };
+        try (ArrowStreamWriter writer = new ArrowStreamWriter(rows, null, channel)) {
             writer.writeBatch();
             writer.end();
-            return new EncodedBlock(content.toByteArray(), BlockStatistics.computeMetadata(rows));
+            return Math.toIntExact(writer.bytesWritten());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package io.varve.table;
 
+import io.varve.protocol.BufferPool;
 import io.varve.client.BlockInfo;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,17 +10,18 @@ import java.util.function.Supplier;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.util.ByteArrayReadableSeekableByteChannel;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 
 /** One block of a scan. Its content may still be in transit. Thread-safe. */
 public final class RowBlock {
     private final BlockInfo info;
     private final int rowCount;
-    private final Supplier<byte[]> content;
+    private final BlockSource source;
 
-    RowBlock(BlockInfo info, Supplier<byte[]> content) {
-        this.info = info;
-        this.content = content;
+    RowBlock(BlockSource source) {
+        this.source = source;
+        info = source.getInfo();
         rowCount = BlockStatistics.getRowCount(info);
     }
 
@@ -33,19 +35,20 @@ public final class RowBlock {
 
     /** Returns {@code columns} of all rows, with nulls for a column that the block lacks. The caller closes the result. */
     public VectorSchemaRoot readRows(List<Column> columns, BufferAllocator allocator) {
-        try (ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayInputStream(content.get()), allocator)) {
+        byte[] content = source.acquireContent();
+        try (ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayReadableSeekableByteChannel(content), allocator)) {
             VectorSchemaRoot stored = reader.getVectorSchemaRoot();
-            if (!reader.loadNextBatch() || stored.getRowCount() != rowCount) {
+            if (!reader.loadNextBatch() || stored.getRowCount() != rowCount || reader.bytesRead() > info.getUncompressedSize()) {
                 throw new IOException("expected a record batch of " + rowCount + " rows");
             }
             List<FieldVector> vectors = new ArrayList<>();
             for (Column column : columns) {
                 FieldVector vector = column.toField().createVector(allocator);
-                FieldVector source = stored.getVector(column.name());
-                if (source == null) {
+                FieldVector values = stored.getVector(column.name());
+                if (values == null) {
                     vector.setValueCount(rowCount);
                 } else {
-                    source.makeTransferPair(vector).splitAndTransfer(0, rowCount);
+                    values.makeTransferPair(vector).splitAndTransfer(0, rowCount);
                 }
                 vectors.add(vector);
             }
@@ -53,6 +56,8 @@ public final class RowBlock {
                     vectors.stream().map(FieldVector::getField).toList(), vectors, rowCount);
         } catch (IOException e) {
             throw new TableException("Block " + info.getId() + " is not a valid Arrow stream: " + e.getMessage(), e);
+        } finally {
+            BufferPool.releaseBuffer(content);
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
-import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.util.MemoryUtil;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -38,9 +38,9 @@ final class SortKeys {
         }
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
-        boolean hasNulls = vector.getNullCount() > 0;
+        long validity = vector.getValidityBufferAddress();
         for (int row = vector.getValueCount() - 1; row >= 0; row--) {
-            if (!hasNulls || !vector.isNull(row)) {
+            if ((MemoryUtil.getByte(validity + (row >> 3)) & (1 << (row & 7))) != 0) {
                 long key = reader.applyAsLong(row);
                 minimum = Math.min(minimum, key);
                 maximum = Math.max(maximum, key);
@@ -93,20 +93,21 @@ final class SortKeys {
     }
 
     private static @Nullable IntToLongFunction createKeyReader(FieldVector vector) {
-        ArrowBuf data = vector.getDataBuffer();
+        // ArrowBuf checks its bounds and reference count at every access, which takes most of the time here.
+        long data = vector.getDataBufferAddress();
         return switch (vector.getMinorType()) {
-            case TINYINT -> data::getByte;
-            case SMALLINT -> row -> data.getShort(2L * row);
-            case INT, DATEDAY -> row -> data.getInt(4L * row);
+            case TINYINT -> row -> MemoryUtil.getByte(data + row);
+            case SMALLINT -> row -> MemoryUtil.getShort(data + 2L * row);
+            case INT, DATEDAY -> row -> MemoryUtil.getInt(data + 4L * row);
             case BIGINT, TIMESTAMPSEC, TIMESTAMPMILLI, TIMESTAMPMICRO, TIMESTAMPNANO, TIMESTAMPMICROTZ ->
-                row -> data.getLong(8L * row);
-            case UINT1 -> row -> Byte.toUnsignedLong(data.getByte(row));
-            case UINT2 -> row -> Short.toUnsignedLong(data.getShort(2L * row));
-            case UINT4 -> row -> Integer.toUnsignedLong(data.getInt(4L * row));
-            case UINT8 -> row -> saturateToLong(0, data.getLong(8L * row));
-            case FLOAT4 -> row -> toSortableBits(data.getFloat(4L * row));
-            case FLOAT8 -> row -> toSortableBits(data.getDouble(8L * row));
-            case DECIMAL -> row -> saturateToLong(data.getLong(16L * row + 8), data.getLong(16L * row));
+                row -> MemoryUtil.getLong(data + 8L * row);
+            case UINT1 -> row -> Byte.toUnsignedLong(MemoryUtil.getByte(data + row));
+            case UINT2 -> row -> Short.toUnsignedLong(MemoryUtil.getShort(data + 2L * row));
+            case UINT4 -> row -> Integer.toUnsignedLong(MemoryUtil.getInt(data + 4L * row));
+            case UINT8 -> row -> saturateToLong(0, MemoryUtil.getLong(data + 8L * row));
+            case FLOAT4 -> row -> toSortableBits(Float.intBitsToFloat(MemoryUtil.getInt(data + 4L * row)));
+            case FLOAT8 -> row -> toSortableBits(Double.longBitsToDouble(MemoryUtil.getLong(data + 8L * row)));
+            case DECIMAL -> row -> saturateToLong(MemoryUtil.getLong(data + 16L * row + 8), MemoryUtil.getLong(data + 16L * row));
             default -> null;
         };
     }
@@ -122,14 +123,25 @@ final class SortKeys {
         for (int row = 0; row < rowCount; row++) {
             int start = offsets[row];
             int end = Math.min(offsets[row + 1], start + MAX_KEY_BYTES);
-            if (Arrays.compareUnsigned(data, start, end, minimum, 0, minimum.length) < 0 && !vector.isNull(row)) {
+            if (compareKeys(data, start, end, minimum) < 0 && !vector.isNull(row)) {
                 minimum = Arrays.copyOfRange(data, start, end);
             }
-            if (Arrays.compareUnsigned(data, start, end, maximum, 0, maximum.length) > 0 && !vector.isNull(row)) {
+            if (compareKeys(data, start, end, maximum) > 0 && !vector.isNull(row)) {
                 maximum = Arrays.copyOfRange(data, start, end);
             }
         }
         return List.of(minimum, maximum);
+    }
+
+    /** Most keys differ within a few bytes, for which {@link Arrays#compareUnsigned} is several times slower. */
+    private static int compareKeys(byte[] data, int start, int end, byte[] key) {
+        int length = Math.min(end - start, key.length);
+        for (int index = 0; index < length; index++) {
+            if (data[start + index] != key[index]) {
+                return Byte.compareUnsigned(data[start + index], key[index]);
+            }
+        }
+        return end - start - key.length;
     }
 
     /** Follows SQL, in which the two zeros are equal and NaN is the greatest value. */

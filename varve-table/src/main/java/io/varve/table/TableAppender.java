@@ -46,8 +46,17 @@ public final class TableAppender implements AutoCloseable {
 
     /** Copies {@code rows}, which must have the names, types and column order of the appender's schema. */
     public void appendRows(VectorSchemaRoot rows) {
+        writeRows(rows, false);
+    }
+
+    /** Like {@link #appendRows}, but copies later and in parallel. The caller may close {@code rows}, and must not change them. */
+    public void appendImmutableRows(VectorSchemaRoot rows) {
+        writeRows(rows, true);
+    }
+
+    private void writeRows(VectorSchemaRoot rows, boolean isImmutable) {
         beginOperation();
-        writer.writeRows(rows);
+        writer.writeRows(rows, isImmutable);
         rowCount += rows.getRowCount();
         isWritable = true;
     }

@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
 /** Fetches and decompresses blocks in parallel, ahead of the consumer, and returns them in order. */
 final class TableScan extends AbstractIterator<RowBlock> {
     private static final int MAX_WINDOW_BLOCKS = 256;
-    private static final long MAX_WINDOW_BYTES =
-            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+    private static final long MAX_STORED_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+    /** Only the front of the window is decompressed, so that a few buffers serve the whole scan. */
+    private static final long MAX_UNCOMPRESSED_BYTES = MAX_STORED_BYTES / 4;
 
     private final Snapshot snapshot;
     private final String table;
     private final Iterator<BlockInfo> blocks;
-    private final Queue<RowBlock> window = new ArrayDeque<>();
-    private long windowBytes;
+    private final Queue<BlockSource> fetches = new ArrayDeque<>();
+    private final Queue<BlockSource> decompressions = new ArrayDeque<>();
+    private long storedBytes;
+    private long uncompressedBytes;
 
     TableScan(Snapshot snapshot, String table, Iterator<BlockInfo> blocks) {
         this.snapshot = snapshot;
@@ -30,25 +33,23 @@ final class TableScan extends AbstractIterator<RowBlock> {
 
     @Override
     protected @Nullable RowBlock computeNext() {
-        while (window.size() < MAX_WINDOW_BLOCKS && windowBytes < MAX_WINDOW_BYTES && blocks.hasNext()) {
+        while (fetches.size() + decompressions.size() < MAX_WINDOW_BLOCKS && storedBytes < MAX_STORED_BYTES && blocks.hasNext()) {
             BlockInfo block = blocks.next();
-            CompletableFuture<byte[]> content = snapshot.readBlockAsync(table, block.getId());
-            window.add(new RowBlock(block, () -> awaitContent(content)));
-            windowBytes += block.getUncompressedSize();
+            fetches.add(new BlockSource(block, snapshot.fetchBlockAsync(table, block)));
+            storedBytes += block.getStoredSize();
         }
-        RowBlock block = window.poll();
+        while (uncompressedBytes < MAX_UNCOMPRESSED_BYTES && !fetches.isEmpty()) {
+            BlockSource block = fetches.remove();
+            block.decompressAhead();
+            decompressions.add(block);
+            uncompressedBytes += block.getInfo().getUncompressedSize();
+        }
+        BlockSource block = decompressions.poll();
         if (block == null) {
             return endOfData();
         }
-        windowBytes -= block.getInfo().getUncompressedSize();
-        return block;
-    }
-
-    private static byte[] awaitContent(CompletableFuture<byte[]> content) {
-        try {
-            return content.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
+        storedBytes -= block.getInfo().getStoredSize();
+        uncompressedBytes -= block.getInfo().getUncompressedSize();
+        return new RowBlock(block);
     }
 }

@@ -1,5 +1,7 @@
 package io.varve.cli.importer;
 
+import java.util.ArrayList;
+import io.varve.table.Column;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.cli.sql.FileFormat;
@@ -19,17 +21,21 @@ import org.apache.arrow.vector.ipc.ArrowStreamReader;
 /** A Parquet file, or an Arrow IPC file or stream. */
 final class ColumnarFile implements SourceFile {
     private static final byte[] ARROW_FILE_PREFIX = "ARROW1".getBytes(UTF_8);
+    /** DuckDB's virtual column, which a real column of this name hides. */
+    private static final String ROW_INDEX = "file_row_number";
 
     private final SqlSession session;
     private final Path path;
     private final FileFormat format;
+    private final List<Column> typedColumns;
     private final List<SourceColumn> columns;
 
     ColumnarFile(SqlSession session, Path path, FileFormat format) {
         this.session = session;
         this.path = path;
         this.format = format;
-        columns = session.describeQuery("FROM " + openRelation()).stream()
+        typedColumns = session.describeQuery("FROM " + openRelation());
+columns = typedColumns.stream()
                 .map(SourceColumn::ofTyped)
                 .toList();
     }
@@ -37,6 +43,31 @@ final class ColumnarFile implements SourceFile {
     @Override
     public List<SourceColumn> getColumns() {
         return columns;
+    }
+
+    @Override
+    public List<Partition> listPartitions() {
+        if (format != FileFormat.PARQUET || columns.stream().anyMatch(column -> column.name().equalsIgnoreCase(ROW_INDEX))) {
+            return List.of();
+        }
+        Partition file = Partition.measureRelation(session, openRelation(), typedColumns);
+        String rowGroups = "SELECT any_value(row_group_num_rows) FROM parquet_metadata(%s) GROUP BY row_group_id ORDER BY row_group_id";
+        return session.query(rowGroups.formatted(SqlText.quoteInputPath(path)), result -> {
+            List<Partition> partitions = new ArrayList<>();
+            long start = 0;
+            long end = 0;
+            while (result.next()) {
+                end += result.getLong(1);
+                if (end < file.rowCount() && (end - start) * file.getRowBytes() >= Partition.TARGET_BYTES / 2) {
+                    partitions.add(file.selectRange(ROW_INDEX, start, end));
+                    start = end;
+                }
+            }
+            if (start < file.rowCount()) {
+                partitions.add(file.selectRange(ROW_INDEX, start, file.rowCount()));
+            }
+            return partitions;
+        });
     }
 
     @Override

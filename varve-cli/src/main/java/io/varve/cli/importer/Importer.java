@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import io.varve.cli.sql.MaterializedResult;
 import io.varve.cli.sql.SqlSession;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
@@ -29,7 +28,8 @@ import java.util.stream.IntStream;
 
 /** Converts files to a table's types, exactly or not at all, and appends their rows. */
 public final class Importer {
-    private static final int MAX_THREAD_COUNT = 16;
+    static final int THREAD_COUNT = Math.min(16, Runtime.getRuntime().availableProcessors());
+
     private static final String MEMORY_LIMIT = "2GiB";
     private static final Pattern INEXACT_VALUE = Pattern.compile("varve_inexact_value:(\\d+):(\\p{XDigit}*)");
 
@@ -53,9 +53,8 @@ public final class Importer {
                 options.decimalSeparator == null || ".,".indexOf(options.decimalSeparator) >= 0,
                 "--decimal-separator is '%s'; expected '.' or ','",
                 options.decimalSeparator);
-        int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-        session.execute("SET threads = " + threadCount + "; SET memory_limit = '" + MEMORY_LIMIT
-                + "'; SET enable_external_file_cache = false");
+        session.execute("SET threads = " + THREAD_COUNT + "; SET memory_limit = '" + MEMORY_LIMIT
+                + "'; SET enable_external_file_cache = false; SET GLOBAL parquet_metadata_cache = true");
         for (String name : fileNames) {
             files.add(InputFile.open(session, name, options));
         }
@@ -135,16 +134,11 @@ public final class Importer {
 
     private void appendFile(InputFile file, TableSchema schema, TableAppender appender, DoubleConsumer progress)
             throws IOException {
-        String selectList = IntStream.range(0, schema.columns().size())
+        List<String> values = IntStream.range(0, schema.columns().size())
                 .mapToObj(index -> formatValue(file, schema.columns().get(index), index))
-                .collect(Collectors.joining(", "));
+                .toList();
         try {
-            new MaterializedResult(
-                            session,
-                            "SELECT " + selectList + " FROM " + file.source().openRelation(),
-                            schema,
-                            fraction -> progress.accept(fraction / 2))
-                    .readBatches(appender::appendRows, fraction -> progress.accept((1 + fraction) / 2));
+            new PartitionReader(session, schema, appender::appendImmutableRows).readRows(file.source(), values, progress);
         } catch (TableException e) {
             Matcher inexact = INEXACT_VALUE.matcher(String.valueOf(e.getMessage()));
             if (!inexact.find()) {

@@ -37,7 +37,7 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
             checkUncompressed(path);
             SourceFile source = switch (format) {
                 case CSV -> new CsvFile(path, options);
-                case JSON, JSONL -> new JsonFile(path, session.createTemporaryPath());
+                case JSON, JSONL -> new JsonFile(session, path);
                 case PARQUET, ARROW -> new ColumnarFile(session, path, format);
             };
             Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);

@@ -1,99 +1,79 @@
 package io.varve.cli.importer;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.io.SerializedString;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.nio.channels.Channels;
 import com.google.common.collect.Iterables;
-import io.varve.cli.sql.SqlText;
-import io.varve.table.TableException;
-import java.io.BufferedOutputStream;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.stream.Collectors;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.nio.file.Path;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import io.varve.cli.sql.SqlSession;
+import io.varve.cli.sql.SqlText;
+import java.nio.charset.StandardCharsets;
+import io.varve.table.TableException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.io.ByteStreams;
+import io.varve.cli.importer.JsonChunk.KeyState;
+import java.io.BufferedInputStream;
 
-/** A JSON or JSON Lines file. DuckDB reads a temporary copy in which every value is a string. */
+/** A JSON or JSON Lines file. DuckDB reads it from {@link JsonChunk}s, which are written in parallel. */
 final class JsonFile implements SourceFile {
-    private static final int MAX_KEY_COUNT = 1000;
+    /** In valid JSON this occurs only between top-level objects: a string has no line break, and an array has commas. */
+    private static final Pattern RECORD_BOUNDARY = Pattern.compile("}[ \r]*\n(?=\\{)");
+
+    private static final int BOUNDARY_SEARCH_BYTES = 64 << 10;
+    private static final int MAX_FIXED_VALUE_BYTES = 16;
 
     private final Path path;
-    private final Path copyPath;
     private final Map<String, KeyState> keys = new LinkedHashMap<>();
+    private final List<JsonChunk> chunks;
 
-    /** The copy has a key's strings under {@code stringField}, and its other values under {@code jsonField}. */
-    private static final class KeyState {
-        final SerializedString stringField;
-        final SerializedString jsonField;
-        final Set<JsonToken> tokens = EnumSet.noneOf(JsonToken.class);
-        long lastRow = -1;
-
-        KeyState(int index) {
-            stringField = new SerializedString("s" + index);
-            jsonField = new SerializedString("j" + index);
-        }
-
-        SourceColumn toColumn(String name) {
-            boolean isString = tokens.equals(Set.of(JsonToken.VALUE_STRING));
-            boolean isUniform = isString
-                    || tokens.stream().allMatch(JsonToken::isNumeric)
-                    || tokens.stream().allMatch(JsonToken::isBoolean);
-            return new SourceColumn(
-                    name,
-                    "coalesce(%s, %s)".formatted(stringField, jsonField),
-                    null,
-                    "coalesce(to_json(%s), %s::JSON)".formatted(stringField, jsonField),
-                    false,
-                    isString ? ~ValueKind.TEMPORAL : 0,
-                    isUniform ? 0 : ValueKind.JSON);
-        }
-    }
-
-    JsonFile(Path path, Path copyPath) throws IOException {
+    JsonFile(SqlSession session, Path path) throws IOException {
         this.path = path;
-        this.copyPath = copyPath;
-        try (JsonRecordReader reader = new JsonRecordReader(path);
-                JsonGenerator copy = JsonRecordReader.FACTORY.createGenerator(
-                        new BufferedOutputStream(Files.newOutputStream(copyPath), 1 << 18))) {
-            copy.setRootValueSeparator(new SerializedString("\n"));
-            try {
-                for (long row = 0; reader.readRecordStart(); row++) {
-                    copyRecord(reader, row, copy);
-                }
-            } catch (JsonProcessingException e) {
-                throw new TableException("line " + reader.getLine() + ": " + e.getOriginalMessage(), e);
-            }
+        chunks = copyChunks(Files.createDirectory(session.createTemporaryPath()));
+        for (JsonChunk chunk : chunks) {
+            chunk.keys.forEach((key, state) -> keys.computeIfAbsent(key, absent -> state).tokens.addAll(state.tokens));
         }
     }
 
     @Override
     public List<SourceColumn> getColumns() {
         List<SourceColumn> columns = new ArrayList<>();
-        keys.forEach((key, state) -> columns.add(state.toColumn(key.isEmpty() ? "column" + columns.size() : key)));
+        keys.forEach((key, state) -> columns.add(createColumn(key.isEmpty() ? "column" + columns.size() : key, state)));
         return columns;
     }
 
     @Override
     public String openRelation() {
-        String fields = IntStream.range(0, Math.max(1, keys.size()))
-                .mapToObj(index -> "s%s: 'VARCHAR', j%s: 'VARCHAR'".formatted(index, index))
-                .collect(Collectors.joining(", "));
-        return "read_json(%s, format = 'newline_delimited', records = true, hive_partitioning = false, columns = {%s})"
-                .formatted(SqlText.quoteInputPath(copyPath), fields);
+        return formatRelation(chunks);
+    }
+
+    @Override
+    public List<Partition> listPartitions() {
+        return chunks.stream()
+                .filter(chunk -> chunk.rowCount > 0)
+                .map(chunk -> new Partition(
+                        formatRelation(List.of(chunk)),
+                        chunk.rowCount,
+                        chunk.copyPath.toFile().length() + chunk.rowCount * keys.size() * MAX_FIXED_VALUE_BYTES))
+                .toList();
     }
 
     @Override
     public OptionalLong findLine(int columnIndex, String value) throws IOException {
         String expectedKey = Iterables.get(keys.keySet(), columnIndex);
-        try (JsonRecordReader reader = new JsonRecordReader(path)) {
+        try (JsonRecordReader reader = new JsonRecordReader(Files.newInputStream(path))) {
             while (reader.readRecordStart()) {
                 for (String key = reader.readKey(); key != null; key = reader.readKey()) {
                     if (reader.readValue().equals(value) && key.equals(expectedKey)) {
@@ -105,30 +85,67 @@ final class JsonFile implements SourceFile {
         return OptionalLong.empty();
     }
 
-    private void copyRecord(JsonRecordReader reader, long row, JsonGenerator copy) throws IOException {
-        copy.writeStartObject();
-        for (String key = reader.readKey(); key != null; key = reader.readKey()) {
-            KeyState state = keys.get(key);
-            if (state == null) {
-                state = new KeyState(keys.size());
-                keys.put(key, state);
-                if (keys.size() > MAX_KEY_COUNT) {
-                    throw new TableException("line %s: the key '%s' exceeds the limit of %s distinct keys"
-                            .formatted(reader.getLine(), key, MAX_KEY_COUNT));
+    private List<JsonChunk> copyChunks(Path directory) throws IOException {
+        List<Long> offsets = findChunkOffsets();
+        Map<String, Integer> keyIndexes = new HashMap<>();
+        List<Optional<JsonChunk>> copies = IntStream.range(1, offsets.size())
+                .parallel()
+                .mapToObj(index -> {
+                    try {
+                        InputStream input = openRange(offsets.get(index - 1), offsets.get(index));
+                        return Optional.of(new JsonChunk(input, directory.resolve("chunk" + index), keyIndexes));
+                    } catch (IOException | TableException e) {
+                        return Optional.<JsonChunk>empty();
+                    }
+                })
+                .toList();
+        // Only a read from the start finds the first error and its line.
+        return copies.contains(Optional.<JsonChunk>empty())
+                ? List.of(new JsonChunk(Files.newInputStream(path), directory.resolve("all"), new HashMap<>()))
+                : copies.stream().map(Optional::orElseThrow).toList();
+    }
+
+    /** Returns the start of each chunk, and then the size of the file. */
+    private List<Long> findChunkOffsets() throws IOException {
+        long size = Files.size(path);
+        List<Long> offsets = new ArrayList<>(List.of(0L));
+        for (long offset = Partition.TARGET_BYTES; offset < size; offset += Partition.TARGET_BYTES) {
+            try (InputStream input = openRange(offset, offset + BOUNDARY_SEARCH_BYTES)) {
+                Matcher boundary = RECORD_BOUNDARY.matcher(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1));
+                if (boundary.find()) {
+                    offsets.add(offset + boundary.end());
                 }
             }
-            if (state.lastRow == row) {
-                throw new TableException(
-                        "line %s: the key '%s' occurs twice in one object".formatted(reader.getLine(), key));
-            }
-            state.lastRow = row;
-            JsonToken token = reader.getValueToken();
-            if (token != JsonToken.VALUE_NULL) {
-                state.tokens.add(token);
-                copy.writeFieldName(token == JsonToken.VALUE_STRING ? state.stringField : state.jsonField);
-                copy.writeString(reader.readValue());
-            }
         }
-        copy.writeEndObject();
+        offsets.add(size);
+        return offsets;
+    }
+
+    private InputStream openRange(long start, long end) throws IOException {
+        InputStream input = Channels.newInputStream(Files.newByteChannel(path).position(start));
+        return new BufferedInputStream(ByteStreams.limit(input, end - start), 1 << 16);
+    }
+
+    private String formatRelation(List<JsonChunk> selected) {
+        String fields = IntStream.range(0, Math.max(1, keys.size()))
+                .mapToObj(index -> "s%s: 'VARCHAR', j%s: 'VARCHAR'".formatted(index, index))
+                .collect(Collectors.joining(", "));
+        return "read_json(%s, format = 'newline_delimited', records = true, hive_partitioning = false, columns = {%s})"
+                .formatted(selected.stream().map(chunk -> SqlText.quoteInputPath(chunk.copyPath)).toList(), fields);
+    }
+
+    private static SourceColumn createColumn(String name, KeyState key) {
+        boolean isString = key.tokens.equals(Set.of(JsonToken.VALUE_STRING));
+        boolean isUniform = isString
+                || key.tokens.stream().allMatch(JsonToken::isNumeric)
+                || key.tokens.stream().allMatch(JsonToken::isBoolean);
+        return new SourceColumn(
+                name,
+                isUniform ? (isString ? key.stringField : key.jsonField).getValue() : "coalesce(%s, %s)".formatted(key.stringField, key.jsonField),
+                null,
+                "coalesce(to_json(%s), %s::JSON)".formatted(key.stringField, key.jsonField),
+                false,
+                isString ? ~ValueKind.TEMPORAL : 0,
+                isUniform ? 0 : ValueKind.JSON);
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.cli.importer;
 
+import java.io.InputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -20,8 +21,8 @@ final class JsonRecordReader implements AutoCloseable {
     private final JsonParser parser;
     private boolean isInArray;
 
-    JsonRecordReader(Path path) throws IOException {
-        parser = FACTORY.createParser(path.toFile());
+    JsonRecordReader(InputStream input) throws IOException {
+        parser = FACTORY.createParser(input);
     }
 
     /** Advances to the next object, or returns false at the end. */
@@ -67,6 +68,15 @@ final class JsonRecordReader implements AutoCloseable {
             } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
         }
         return text.toString();
+    }
+
+    /** Writes the result of {@link #readValue} as a string. */
+    void copyValueAsString(JsonGenerator target) throws IOException {
+        if (parser.currentToken().isScalarValue()) {
+            target.writeString(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+        } else {
+            target.writeString(readValue());
+        }
     }
 
     long getLine() {

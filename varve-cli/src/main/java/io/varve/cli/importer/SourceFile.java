@@ -11,6 +11,11 @@ interface SourceFile {
     /** Returns a relation with the file's rows, in order, for use in one query. */
     String openRelation();
 
+    /** Returns partitions that hold all rows, in order, or none if the file can be read only as a whole. */
+    default List<Partition> listPartitions() {
+        return List.of();
+    }
+
     /** Returns the first line on which the column at {@code columnIndex} has {@code value}, if the format has lines. */
     default OptionalLong findLine(int columnIndex, String value) throws IOException {
         return OptionalLong.empty();

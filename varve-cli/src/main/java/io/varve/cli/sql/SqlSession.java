@@ -151,15 +151,14 @@ public final class SqlSession implements AutoCloseable {
         } catch (SQLException | IOException | FetchException e) {
             if (scanFunction.getFailure().isEmpty()
                     && String.valueOf(e.getMessage()).contains("Invalid result set")) {
-                // The driver discards the cause when a streaming result fails. A run without a result reports it.
-                execute("EXPLAIN ANALYZE " + sql);
+reproduceError(sql);
             }
             throw translateError(e);
         }
     }
 
     /** Executes {@code sql}, and meanwhile passes its completed fraction to {@code progress}. An interrupt cancels it. */
-    void executeWithProgress(String sql, DoubleConsumer progress) {
+    public void executeWithProgress(String sql, DoubleConsumer progress) {
         execute("SET enable_progress_bar = true; SET enable_progress_bar_print = false");
         try (DuckDBPreparedStatement statement = (DuckDBPreparedStatement) connection.createStatement()) {
             FutureTask<Boolean> execution = new FutureTask<>(() -> statement.execute(sql));
@@ -192,20 +191,24 @@ public final class SqlSession implements AutoCloseable {
     }
 
     /** Returns the result, which the caller closes and which must have {@code rowCount} rows. Thread-safe. */
-    VectorSchemaRoot queryBatch(String sql, long rowCount) {
+    public VectorSchemaRoot queryBatch(String sql, long rowCount) {
         try (DuckDBConnection duplicate = connection.duplicate();
                 Statement statement = duplicate.createStatement();
                 ArrowReader batches = exportBatches(statement.executeQuery(sql), rowCount)) {
             VectorSchemaRoot rows = batches.getVectorSchemaRoot();
-            checkState(
-                    batches.loadNextBatch() && rows.getRowCount() == rowCount,
-                    "The result has %s rows; expected %s",
-                    rows.getRowCount(),
-                    rowCount);
+            if (!batches.loadNextBatch() || rows.getRowCount() != rowCount) {
+                throw new IOException("The result has %s rows; expected %s".formatted(rows.getRowCount(), rowCount));
+            }
             return rows.slice(0);
         } catch (SQLException | IOException e) {
+            reproduceError(sql);
             throw translateError(e);
         }
+    }
+
+    /** The driver discards the cause when a streaming result fails. A run without a result throws it. */
+    private synchronized void reproduceError(String sql) {
+        execute("EXPLAIN ANALYZE " + sql);
     }
 
     private ArrowReader exportBatches(ResultSet result, long batchRowCount) throws SQLException {

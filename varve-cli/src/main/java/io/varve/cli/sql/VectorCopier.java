@@ -19,6 +19,10 @@ import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
+import com.google.common.base.Throwables;
+import org.duckdb.DuckDBBindings;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBWritableVector;
@@ -29,6 +33,10 @@ final class VectorCopier {
     private static final VarHandle VECTOR_DATA = findBufferField("data");
 
     private static final VarHandle VECTOR_VALIDITY = findBufferField("validity");
+    private static final VarHandle VECTOR_HANDLE = findBufferField("vectorRef");
+    /** Takes concatenated strings, whereas the public setter needs an array for each. */
+    private static final MethodHandle ASSIGN_STRINGS = findStringSetter();
+
 
     private static final int STRING_BYTES = 16;
     private static final int MAX_INLINE_STRING_BYTES = 12;
@@ -94,12 +102,17 @@ final class VectorCopier {
         if (isText && copyInlineStrings(text, offsets, data)) {
             return;
         }
-        byte[][] values = new byte[count][];
+        long[] lengths = new long[count];
         for (int row = 0; row < count; row++) {
-            byte[] value = Arrays.copyOfRange(text, offsets[row] - offsets[0], offsets[row + 1] - offsets[0]);
-            values[row] = isText ? value : HexFormat.of().formatHex(value).getBytes(UTF_8);
+            lengths[row] = (isText ? 1L : 2L) * (offsets[row + 1] - offsets[row]);
         }
-        target.setStringUtf8Batch(0, values);
+        byte[] values = isText ? text : HexFormat.of().formatHex(text).getBytes(UTF_8);
+        try {
+            ASSIGN_STRINGS.invokeExact((ByteBuffer) VECTOR_HANDLE.get(target), 0L, values, lengths, values.length);
+        } catch (Throwable e) {
+            Throwables.throwIfUnchecked(e);
+            throw new IllegalStateException("DuckDB refused the strings of column '" + source.getName() + "'", e);
+        }
     }
 
     /** Returns false if a string is too long to be stored within the vector. */
@@ -128,6 +141,16 @@ final class VectorCopier {
             } else {
                 target.putShort((short) unscaled);
             }
+        }
+    }
+
+    private static MethodHandle findStringSetter() {
+        try {
+            return MethodHandles.privateLookupIn(DuckDBBindings.class, MethodHandles.lookup())
+                    .findStatic(DuckDBBindings.class, "duckdb_vector_assign_string_elements",
+                            MethodType.methodType(void.class, ByteBuffer.class, long.class, byte[].class, long[].class, int.class));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This DuckDB driver cannot assign concatenated strings", e);
         }
     }
 
