@@ -3,6 +3,7 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.varve.cli.sql.SqlSession;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -176,6 +177,49 @@ class ImportCommandTest extends TableCommandTestBase {
                 .isEqualTo("[[1.2345678901234567890123,'1',{'x':[0.12345678901234567890,null]},1],[null,'',null,'1']]");
         assertThat(runJson("export", database, "t", "--format=jsonl").stdout().toStringUtf8())
                 .startsWith(first);
+    }
+
+    @Test
+    void readsLargeJsonLinesInOrderAndNamesTheLineOfAnError() throws IOException {
+        int rowCount = 9000;
+        String rows = IntStream.range(0, rowCount)
+                .mapToObj(id -> "{\"id\":" + id + ",\"text\":\"" + "x".repeat(2000) + "\"}\n")
+                .collect(Collectors.joining());
+
+        importText("t", "t.jsonl", rows + "{\"late\":1.50,\"id\":9000}").assertExitCode(0);
+
+        assertThat(listTypes("t")).containsExactly("BIGINT", "VARCHAR", "DECIMAL(18,2)");
+        for (String invalidRow : List.of("{\"id\":}", "{\"id\":1,\"id\":2}", "{\"id\":0.5}")) {
+            assertThat(importText("t", "t.jsonl", rows + invalidRow)
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("line 9001");
+        }
+        assertThat(queryRows("SELECT id FROM t")).isEqualTo(formatIds(rowCount + 1));
+        assertThat(queryRows("SELECT id, late FROM t WHERE text IS NULL")).isEqualTo("[[9000,1.50]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"amount", "file_row_number"})
+    void readsParquetRowGroupsInOrderAndNamesAnInexactValue(String column) throws IOException {
+        Path file = directory.resolve("t.parquet");
+        try (SqlSession session = SqlSession.openAsync().join()) {
+            session.execute(("COPY (SELECT range AS id, repeat('x', 1000) AS text, if(range = 14000, 0.5, 1) AS %s "
+                            + "FROM range(15000)) TO '%s' (ROW_GROUP_SIZE 2048)")
+                    .formatted(column, file));
+        }
+
+        runJson("import", database, "t", file).assertExitCode(0);
+
+        assertThat(queryRows("SELECT id FROM t")).isEqualTo(formatIds(15_000));
+        assertThat(runJson("import", database, "u", file, "--type", column + "=BIGINT")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("column '" + column + "'", "cannot hold '0.5'");
+    }
+
+    private static String formatIds(int count) {
+        return IntStream.range(0, count).mapToObj(id -> "[" + id + "]").collect(Collectors.joining(",", "[", "]"));
     }
 
     @Test

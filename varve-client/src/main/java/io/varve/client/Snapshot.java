@@ -69,7 +69,8 @@ public final class Snapshot {
 
     /** Like {@link #readBlockAsync}, but leaves decompression and verification to {@link StoredBlock#decompressInto}. */
     public CompletableFuture<StoredBlock> fetchBlockAsync(String table, BlockInfo block) {
-        return startReadBlock(table, block.getId(), block.getStoredSize(), StoredBlock::new).toFuture();
+        return startReadBlock(table, block.getId(), block.getStoredSize(), StoredBlock::new)
+                .toFuture();
     }
 
     /** Reads all blocks of {@code table} in id order, at most 4,096 blocks or 256 MiB ahead of the consumer. */

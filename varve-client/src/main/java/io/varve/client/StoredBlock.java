@@ -1,9 +1,10 @@
 package io.varve.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.Response;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** A block that is still compressed, for a reader that reuses its buffers. Thread-safe. */
 public final class StoredBlock {

@@ -57,7 +57,11 @@ public final class BlockCodec {
     public static void decompressBlock(BlockContent stored, byte[] target) {
         BlockDescriptor block = stored.getBlock();
         decompressFrame(
-                "Block " + block.getId(), stored.getData(), block.getUncompressedSize(), block.getContentHash(), target);
+                "Block " + block.getId(),
+                stored.getData(),
+                block.getUncompressedSize(),
+                block.getContentHash(),
+                target);
     }
 
     /** Like {@link #decompressBlock(BlockContent)}. {@code subject} starts the error message. */
@@ -85,7 +89,8 @@ public final class BlockCodec {
         BufferPool.releaseBuffer(input);
         checkArgument(
                 actualSize == size
-                        && encodeHash(Hashing.xxh3_128().hashBytesTo128Bits(target, 0, size)).equals(contentHash),
+                        && encodeHash(Hashing.xxh3_128().hashBytesTo128Bits(target, 0, size))
+                                .equals(contentHash),
                 "%s does not match its content hash and size",
                 subject);
     }

@@ -1,7 +1,7 @@
 package io.varve.protocol;
 
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 
 /** Reuses arrays of about a block's size. A new one costs a thousand page faults, and brings a collection closer. */
 public final class BufferPool {
@@ -9,8 +9,8 @@ public final class BufferPool {
     /** Lets blocks of nearly equal sizes share an array. */
     private static final int SPARE_BYTES = 64 << 10;
 
-    private static final Queue<byte[]> IDLE_BUFFERS = new ArrayBlockingQueue<>(
-            (int) Math.min(32, 1 + Runtime.getRuntime().maxMemory() / 32 / MAX_POOLED_BYTES));
+    private static final Queue<byte[]> IDLE_BUFFERS =
+            new ArrayBlockingQueue<>((int) Math.min(32, 1 + Runtime.getRuntime().maxMemory() / 32 / MAX_POOLED_BYTES));
 
     private BufferPool() {}
 

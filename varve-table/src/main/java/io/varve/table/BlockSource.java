@@ -1,12 +1,12 @@
 package io.varve.table;
 
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicReference;
 import io.varve.client.BlockInfo;
+import io.varve.client.StoredBlock;
 import io.varve.protocol.BufferPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import io.varve.client.StoredBlock;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The content of one block, which stays compressed except just before and during a read. Thread-safe. */

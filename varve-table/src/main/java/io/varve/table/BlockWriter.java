@@ -67,9 +67,11 @@ final class BlockWriter implements AutoCloseable {
     private void endBlock() {
         BlockBuilder block = builder;
         builder = new BlockBuilder(schema, allocator);
-        pendingBlocks.add(
-                CompletableFuture.supplyAsync(() -> {
-try (block) { return EncodedBlock.encodeRows(block.buildRows()); } }));
+        pendingBlocks.add(CompletableFuture.supplyAsync(() -> {
+            try (block) {
+                return EncodedBlock.encodeRows(block.buildRows());
+            }
+        }));
     }
 
     private void drainBlocks(long maxPendingCount) {

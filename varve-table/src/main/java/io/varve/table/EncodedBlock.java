@@ -1,11 +1,10 @@
 package io.varve.table;
 
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.io.ByteArrayOutputStream;
-import java.nio.channels.WritableByteChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.function.Consumer;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 

@@ -1,17 +1,15 @@
 package io.varve.table;
 
-import io.varve.protocol.BufferPool;
 import io.varve.client.BlockInfo;
-import java.io.ByteArrayInputStream;
+import io.varve.protocol.BufferPool;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.util.ByteArrayReadableSeekableByteChannel;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.util.ByteArrayReadableSeekableByteChannel;
 
 /** One block of a scan. Its content may still be in transit. Thread-safe. */
 public final class RowBlock {
@@ -36,9 +34,12 @@ public final class RowBlock {
     /** Returns {@code columns} of all rows, with nulls for a column that the block lacks. The caller closes the result. */
     public VectorSchemaRoot readRows(List<Column> columns, BufferAllocator allocator) {
         byte[] content = source.acquireContent();
-        try (ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayReadableSeekableByteChannel(content), allocator)) {
+        try (ArrowStreamReader reader =
+                new ArrowStreamReader(new ByteArrayReadableSeekableByteChannel(content), allocator)) {
             VectorSchemaRoot stored = reader.getVectorSchemaRoot();
-            if (!reader.loadNextBatch() || stored.getRowCount() != rowCount || reader.bytesRead() > info.getUncompressedSize()) {
+            if (!reader.loadNextBatch()
+                    || stored.getRowCount() != rowCount
+                    || reader.bytesRead() > info.getUncompressedSize()) {
                 throw new IOException("expected a record batch of " + rowCount + " rows");
             }
             List<FieldVector> vectors = new ArrayList<>();

@@ -107,7 +107,8 @@ final class SortKeys {
             case UINT8 -> row -> saturateToLong(0, MemoryUtil.getLong(data + 8L * row));
             case FLOAT4 -> row -> toSortableBits(Float.intBitsToFloat(MemoryUtil.getInt(data + 4L * row)));
             case FLOAT8 -> row -> toSortableBits(Double.longBitsToDouble(MemoryUtil.getLong(data + 8L * row)));
-            case DECIMAL -> row -> saturateToLong(MemoryUtil.getLong(data + 16L * row + 8), MemoryUtil.getLong(data + 16L * row));
+            case DECIMAL ->
+                row -> saturateToLong(MemoryUtil.getLong(data + 16L * row + 8), MemoryUtil.getLong(data + 16L * row));
             default -> null;
         };
     }

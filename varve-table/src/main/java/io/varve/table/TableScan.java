@@ -6,14 +6,13 @@ import io.varve.client.Snapshot;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches and decompresses blocks in parallel, ahead of the consumer, and returns them in order. */
 final class TableScan extends AbstractIterator<RowBlock> {
     private static final int MAX_WINDOW_BLOCKS = 256;
-    private static final long MAX_STORED_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+    private static final long MAX_STORED_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
     /** Only the front of the window is decompressed, so that a few buffers serve the whole scan. */
     private static final long MAX_UNCOMPRESSED_BYTES = MAX_STORED_BYTES / 4;
 
@@ -33,7 +32,9 @@ final class TableScan extends AbstractIterator<RowBlock> {
 
     @Override
     protected @Nullable RowBlock computeNext() {
-        while (fetches.size() + decompressions.size() < MAX_WINDOW_BLOCKS && storedBytes < MAX_STORED_BYTES && blocks.hasNext()) {
+        while (fetches.size() + decompressions.size() < MAX_WINDOW_BLOCKS
+                && storedBytes < MAX_STORED_BYTES
+                && blocks.hasNext()) {
             BlockInfo block = blocks.next();
             fetches.add(new BlockSource(block, snapshot.fetchBlockAsync(table, block)));
             storedBytes += block.getStoredSize();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestId;
@@ -64,6 +65,30 @@ class TableTest {
         assertThat(readIds(List.of(new ColumnRange("ID", 200_000, 200_001))))
                 .contains(200_000L, 200_001L)
                 .hasSizeLessThan(200_000);
+    }
+
+    @Test
+    void blocksDependOnlyOnTheRows() {
+        List<CommitResult> commits = new ArrayList<>();
+        // The first appender copies every batch at once, the second none, and the third alternates.
+        for (int mode = 0; mode < 3; mode++) {
+            try (TableAppender appender = table.newAppender(SCHEMA, "job")) {
+                int batchSize = List.of(9999, 170_001, 30_011).get(mode);
+                for (int first = 0; first < 200_000; first += batchSize) {
+                    try (VectorSchemaRoot rows = createRows(first, Math.min(batchSize, 200_000 - first))) {
+                        if (mode > 0 && first % mode == 0) {
+                            appender.appendImmutableRows(rows);
+                        } else {
+                            appender.appendRows(rows);
+                        }
+                    }
+                }
+                commits.add(appender.commit(WriteOptions.DEFAULT));
+            }
+        }
+
+        assertThat(commits).extracting(CommitResult::replayed).containsExactly(false, true, true);
+        assertThat(commits.get(0).addedBlockCount()).isGreaterThan(1);
     }
 
     @Test
@@ -167,20 +192,24 @@ class TableTest {
     private TableAppender stageRange(long start, long end) {
         TableAppender appender = table.newAppender(SCHEMA, null);
         for (long first = start; first < end; first += 9999) {
-            try (VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator)) {
-                int rowCount = (int) Math.min(9999, end - first);
-                for (int row = 0; row < rowCount; row++) {
-                    ((BigIntVector) rows.getVector(0)).setSafe(row, first + row);
-                    String name = createName(first + row);
-                    if (name != null) {
-                        ((VarCharVector) rows.getVector(1)).setSafe(row, name.getBytes(UTF_8));
-                    }
-                }
-                rows.setRowCount(rowCount);
+            try (VectorSchemaRoot rows = createRows(first, (int) Math.min(9999, end - first))) {
                 appender.appendRows(rows);
             }
         }
         return appender;
+    }
+
+    private VectorSchemaRoot createRows(long firstId, int rowCount) {
+        VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator);
+        for (int row = 0; row < rowCount; row++) {
+            ((BigIntVector) rows.getVector(0)).setSafe(row, firstId + row);
+            String name = createName(firstId + row);
+            if (name != null) {
+                ((VarCharVector) rows.getVector(1)).setSafe(row, name.getBytes(UTF_8));
+            }
+        }
+        rows.setRowCount(rowCount);
+        return rows;
     }
 
     private List<Long> readIds(List<ColumnRange> ranges) {

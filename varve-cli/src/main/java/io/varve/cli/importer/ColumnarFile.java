@@ -1,17 +1,17 @@
 package io.varve.cli.importer;
 
-import java.util.ArrayList;
-import io.varve.table.Column;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.cli.sql.FileFormat;
 import io.varve.cli.sql.SqlSession;
 import io.varve.cli.sql.SqlText;
+import io.varve.table.Column;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.arrow.compression.CommonsCompressionFactory;
@@ -35,9 +35,7 @@ final class ColumnarFile implements SourceFile {
         this.path = path;
         this.format = format;
         typedColumns = session.describeQuery("FROM " + openRelation());
-columns = typedColumns.stream()
-                .map(SourceColumn::ofTyped)
-                .toList();
+        columns = typedColumns.stream().map(SourceColumn::ofTyped).toList();
     }
 
     @Override
@@ -47,11 +45,13 @@ columns = typedColumns.stream()
 
     @Override
     public List<Partition> listPartitions() {
-        if (format != FileFormat.PARQUET || columns.stream().anyMatch(column -> column.name().equalsIgnoreCase(ROW_INDEX))) {
+        if (format != FileFormat.PARQUET
+                || columns.stream().anyMatch(column -> column.name().equalsIgnoreCase(ROW_INDEX))) {
             return List.of();
         }
         Partition file = Partition.measureRelation(session, openRelation(), typedColumns);
-        String rowGroups = "SELECT any_value(row_group_num_rows) FROM parquet_metadata(%s) GROUP BY row_group_id ORDER BY row_group_id";
+        String rowGroups =
+                "SELECT any_value(row_group_num_rows) FROM parquet_metadata(%s) GROUP BY row_group_id ORDER BY row_group_id";
         return session.query(rowGroups.formatted(SqlText.quoteInputPath(path)), result -> {
             List<Partition> partitions = new ArrayList<>();
             long start = 0;

@@ -23,7 +23,6 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Converts files to a table's types, exactly or not at all, and appends their rows. */
@@ -138,7 +137,8 @@ public final class Importer {
                 .mapToObj(index -> formatValue(file, schema.columns().get(index), index))
                 .toList();
         try {
-            new PartitionReader(session, schema, appender::appendImmutableRows).readRows(file.source(), values, progress);
+            new PartitionReader(session, schema, appender::appendImmutableRows)
+                    .readRows(file.source(), values, progress);
         } catch (TableException e) {
             Matcher inexact = INEXACT_VALUE.matcher(String.valueOf(e.getMessage()));
             if (!inexact.find()) {

@@ -1,19 +1,19 @@
 package io.varve.cli.importer;
 
-import java.io.BufferedOutputStream;
-import java.util.EnumSet;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Set;
-import io.varve.table.TableException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
+import io.varve.table.TableException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 
 /** A temporary copy of consecutive JSON objects in which every value is a string, so that DuckDB rounds no number. */
 final class JsonChunk {

@@ -1,31 +1,31 @@
 package io.varve.cli.importer;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.nio.channels.Channels;
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.Iterables;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.util.HashMap;
+import com.google.common.io.ByteStreams;
+import io.varve.cli.importer.JsonChunk.KeyState;
+import io.varve.cli.sql.SqlSession;
+import io.varve.cli.sql.SqlText;
+import io.varve.table.TableException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.IntStream;
+import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.nio.file.Path;
 import java.util.Set;
-import io.varve.cli.sql.SqlSession;
-import io.varve.cli.sql.SqlText;
-import java.nio.charset.StandardCharsets;
-import io.varve.table.TableException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.google.common.io.ByteStreams;
-import io.varve.cli.importer.JsonChunk.KeyState;
-import java.io.BufferedInputStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A JSON or JSON Lines file. DuckDB reads it from {@link JsonChunk}s, which are written in parallel. */
 final class JsonFile implements SourceFile {
@@ -43,7 +43,8 @@ final class JsonFile implements SourceFile {
         this.path = path;
         chunks = copyChunks(Files.createDirectory(session.createTemporaryPath()));
         for (JsonChunk chunk : chunks) {
-            chunk.keys.forEach((key, state) -> keys.computeIfAbsent(key, absent -> state).tokens.addAll(state.tokens));
+            chunk.keys.forEach((key, state) ->
+                    keys.computeIfAbsent(key, absent -> state).tokens.addAll(state.tokens));
         }
     }
 
@@ -111,7 +112,8 @@ final class JsonFile implements SourceFile {
         List<Long> offsets = new ArrayList<>(List.of(0L));
         for (long offset = Partition.TARGET_BYTES; offset < size; offset += Partition.TARGET_BYTES) {
             try (InputStream input = openRange(offset, offset + BOUNDARY_SEARCH_BYTES)) {
-                Matcher boundary = RECORD_BOUNDARY.matcher(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1));
+                Matcher boundary =
+                        RECORD_BOUNDARY.matcher(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1));
                 if (boundary.find()) {
                     offsets.add(offset + boundary.end());
                 }
@@ -131,7 +133,11 @@ final class JsonFile implements SourceFile {
                 .mapToObj(index -> "s%s: 'VARCHAR', j%s: 'VARCHAR'".formatted(index, index))
                 .collect(Collectors.joining(", "));
         return "read_json(%s, format = 'newline_delimited', records = true, hive_partitioning = false, columns = {%s})"
-                .formatted(selected.stream().map(chunk -> SqlText.quoteInputPath(chunk.copyPath)).toList(), fields);
+                .formatted(
+                        selected.stream()
+                                .map(chunk -> SqlText.quoteInputPath(chunk.copyPath))
+                                .toList(),
+                        fields);
     }
 
     private static SourceColumn createColumn(String name, KeyState key) {
@@ -141,7 +147,9 @@ final class JsonFile implements SourceFile {
                 || key.tokens.stream().allMatch(JsonToken::isBoolean);
         return new SourceColumn(
                 name,
-                isUniform ? (isString ? key.stringField : key.jsonField).getValue() : "coalesce(%s, %s)".formatted(key.stringField, key.jsonField),
+                isUniform
+                        ? (isString ? key.stringField : key.jsonField).getValue()
+                        : "coalesce(%s, %s)".formatted(key.stringField, key.jsonField),
                 null,
                 "coalesce(to_json(%s), %s::JSON)".formatted(key.stringField, key.jsonField),
                 false,

@@ -1,6 +1,5 @@
 package io.varve.cli.importer;
 
-import java.io.InputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -8,8 +7,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the objects of a JSON array or of JSON Lines. Numbers keep their exact text, which DuckDB's reader would round. */

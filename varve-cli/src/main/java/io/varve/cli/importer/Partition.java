@@ -1,12 +1,13 @@
 package io.varve.cli.importer;
 
-import org.apache.arrow.vector.types.pojo.ArrowType;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.cli.sql.SqlSession;
+import io.varve.cli.sql.SqlText;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import java.util.List;
-import io.varve.cli.sql.SqlSession;
-import io.varve.cli.sql.SqlText;
-import static com.google.common.base.Preconditions.checkState;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /**
  * Consecutive rows of a file that a query can read by themselves.

@@ -1,20 +1,20 @@
 package io.varve.cli.importer;
 
-import org.apache.arrow.vector.VectorSchemaRoot;
-import java.util.function.DoubleConsumer;
+import io.varve.cli.sql.SqlSession;
+import io.varve.cli.sql.SqlText;
+import io.varve.table.Column;
+import io.varve.table.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import io.varve.table.Column;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Queue;
-import io.varve.cli.sql.SqlSession;
-import io.varve.cli.sql.SqlText;
-import io.varve.table.TableSchema;
+import org.apache.arrow.vector.VectorSchemaRoot;
 
 /**
  * Converts a file's rows to Arrow with one query for each partition, many at a time. A single ordered result stream would use
@@ -39,7 +39,8 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
     private void readThroughTable(SourceFile source, List<String> values, DoubleConsumer progress) {
         // Positional names prevent a user's column from hiding rowid.
         List<Column> columns = IntStream.range(0, values.size())
-                .mapToObj(index -> new Column("c" + index, schema.columns().get(index).type()))
+                .mapToObj(index ->
+                        new Column("c" + index, schema.columns().get(index).type()))
                 .toList();
         List<String> names = columns.stream().map(Column::name).toList();
         session.executeWithProgress(

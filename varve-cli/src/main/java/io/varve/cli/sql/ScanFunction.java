@@ -60,6 +60,7 @@ final class ScanFunction
     }
 
     static final class ThreadScan implements DuckDBTableFunctionState {
+        private final VectorCopier copier = new VectorCopier();
         private VectorSchemaRoot rows = new VectorSchemaRoot(List.<FieldVector>of());
         private int nextRow;
 
@@ -146,7 +147,7 @@ final class ScanFunction
         }
         int rowCount = (int) Math.min(output.capacity(), local.rows.getRowCount() - local.nextRow);
         for (int column = 0; column < shared.columns.size(); column++) {
-            VectorCopier.copyValues(local.rows.getVector(column), local.nextRow, rowCount, output.vector(column));
+            local.copier.copyValues(local.rows.getVector(column), local.nextRow, rowCount, output.vector(column));
         }
         local.nextRow += rowCount;
         return rowCount;

@@ -1,6 +1,5 @@
 package io.varve.cli.sql;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -71,7 +70,7 @@ public final class SqlSession implements AutoCloseable {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-        });
+        }).thenCombine(SqlLibraries.getCompletion(), (session, loaded) -> session);
     }
 
     private SqlSession() throws IOException {
@@ -151,7 +150,7 @@ public final class SqlSession implements AutoCloseable {
         } catch (SQLException | IOException | FetchException e) {
             if (scanFunction.getFailure().isEmpty()
                     && String.valueOf(e.getMessage()).contains("Invalid result set")) {
-reproduceError(sql);
+                reproduceError(sql);
             }
             throw translateError(e);
         }

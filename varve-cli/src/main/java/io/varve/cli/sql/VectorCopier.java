@@ -1,15 +1,19 @@
 package io.varve.cli.sql;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Bytes;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.HexFormat;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
@@ -19,15 +23,12 @@ import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodType;
-import com.google.common.base.Throwables;
 import org.duckdb.DuckDBBindings;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBWritableVector;
 
-/** Copies Arrow vectors to DuckDB vectors, whose memory layout is part of DuckDB's C API. */
+/** Copies Arrow vectors to DuckDB vectors, whose memory layout is part of DuckDB's C API. Not thread-safe. */
 final class VectorCopier {
     /** The driver's setters convert one object at a time, and cannot express every date and timestamp. */
     private static final VarHandle VECTOR_DATA = findBufferField("data");
@@ -37,11 +38,14 @@ final class VectorCopier {
     /** Takes concatenated strings, whereas the public setter needs an array for each. */
     private static final MethodHandle ASSIGN_STRINGS = findStringSetter();
 
-
     private static final int STRING_BYTES = 16;
     private static final int MAX_INLINE_STRING_BYTES = 12;
 
-    private VectorCopier() {}
+    // Reused, because new arrays for every vector were two thirds of a scan's allocation.
+    private byte[] text = {};
+    private byte[] inlineStrings = {};
+    private int[] offsets = {};
+    private long[] lengths = {};
 
     static DuckDBLogicalType createVectorType(ColumnType type) throws SQLException {
         if (type.getArrowType() instanceof ArrowType.Decimal decimal) {
@@ -68,7 +72,7 @@ final class VectorCopier {
     }
 
     /** {@code start} must be a multiple of 8. */
-    static void copyValues(FieldVector source, int start, int count, DuckDBWritableVector target) {
+    void copyValues(FieldVector source, int start, int count, DuckDBWritableVector target) {
         ByteBuffer data = ((ByteBuffer) VECTOR_DATA.get(target)).duplicate().order(ByteOrder.nativeOrder());
         if (source instanceof BaseVariableWidthVector) {
             copyStrings(source, start, count, target, data);
@@ -87,28 +91,36 @@ final class VectorCopier {
                 .put(source.getValidityBuffer().nioBuffer(start / 8, (count + 7) / 8));
     }
 
-    private static void copyStrings(
-            FieldVector source, int start, int count, DuckDBWritableVector target, ByteBuffer data) {
-        int[] offsets = new int[count + 1];
+    private void copyStrings(FieldVector source, int start, int count, DuckDBWritableVector target, ByteBuffer data) {
+        if (lengths.length != count) {
+            inlineStrings = new byte[count * STRING_BYTES];
+            offsets = new int[count + 1];
+            lengths = new long[count];
+        }
         source.getOffsetBuffer()
                 .nioBuffer(4L * start, 4 * offsets.length)
                 .order(ByteOrder.nativeOrder())
                 .asIntBuffer()
                 .get(offsets);
 
-        byte[] text = new byte[offsets[count] - offsets[0]];
-        source.getDataBuffer().getBytes(offsets[0], text);
+        int textBytes = offsets[count] - offsets[0];
+        text = Bytes.ensureCapacity(text, textBytes, textBytes / 8);
+        source.getDataBuffer().getBytes(offsets[0], text, 0, textBytes);
         boolean isText = source instanceof VarCharVector;
-        if (isText && copyInlineStrings(text, offsets, data)) {
+        if (isText && copyInlineStrings(data)) {
             return;
         }
-        long[] lengths = new long[count];
+        int expansion = isText ? 1 : 2;
         for (int row = 0; row < count; row++) {
-            lengths[row] = (isText ? 1L : 2L) * (offsets[row + 1] - offsets[row]);
+            lengths[row] = (long) expansion * (offsets[row + 1] - offsets[row]);
+            // Native code reads these lengths.
+            checkState(offsets[row + 1] >= offsets[row], "A block has decreasing string offsets");
         }
-        byte[] values = isText ? text : HexFormat.of().formatHex(text).getBytes(UTF_8);
+        byte[] values =
+                isText ? text : HexFormat.of().formatHex(text, 0, textBytes).getBytes(UTF_8);
         try {
-            ASSIGN_STRINGS.invokeExact((ByteBuffer) VECTOR_HANDLE.get(target), 0L, values, lengths, values.length);
+            ASSIGN_STRINGS.invokeExact(
+                    (ByteBuffer) VECTOR_HANDLE.get(target), 0L, values, lengths, expansion * textBytes);
         } catch (Throwable e) {
             Throwables.throwIfUnchecked(e);
             throw new IllegalStateException("DuckDB refused the strings of column '" + source.getName() + "'", e);
@@ -116,18 +128,19 @@ final class VectorCopier {
     }
 
     /** Returns false if a string is too long to be stored within the vector. */
-    private static boolean copyInlineStrings(byte[] text, int[] offsets, ByteBuffer target) {
-        int count = offsets.length - 1;
-        byte[] entries = new byte[count * STRING_BYTES];
-        for (int row = 0; row < count; row++) {
+    private boolean copyInlineStrings(ByteBuffer target) {
+        // The driver has zeroed the vector, and DuckDB needs zeros after each string.
+        target.get(0, inlineStrings);
+        for (int row = 0; row < lengths.length; row++) {
             int length = offsets[row + 1] - offsets[row];
             if (length > MAX_INLINE_STRING_BYTES) {
                 return false;
             }
-            entries[row * STRING_BYTES] = (byte) length;
-            System.arraycopy(text, offsets[row] - offsets[0], entries, row * STRING_BYTES + Integer.BYTES, length);
+            inlineStrings[row * STRING_BYTES] = (byte) length;
+            System.arraycopy(
+                    text, offsets[row] - offsets[0], inlineStrings, row * STRING_BYTES + Integer.BYTES, length);
         }
-        target.put(entries);
+        target.put(inlineStrings);
         return true;
     }
 
@@ -147,8 +160,11 @@ final class VectorCopier {
     private static MethodHandle findStringSetter() {
         try {
             return MethodHandles.privateLookupIn(DuckDBBindings.class, MethodHandles.lookup())
-                    .findStatic(DuckDBBindings.class, "duckdb_vector_assign_string_elements",
-                            MethodType.methodType(void.class, ByteBuffer.class, long.class, byte[].class, long[].class, int.class));
+                    .findStatic(
+                            DuckDBBindings.class,
+                            "duckdb_vector_assign_string_elements",
+                            MethodType.methodType(
+                                    void.class, ByteBuffer.class, long.class, byte[].class, long[].class, int.class));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("This DuckDB driver cannot assign concatenated strings", e);
         }

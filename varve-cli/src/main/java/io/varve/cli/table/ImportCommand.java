@@ -1,5 +1,6 @@
 package io.varve.cli.table;
 
+import java.util.function.Supplier;
 import io.varve.cli.MutationCommand;
 import io.varve.cli.ProgressBar;
 import io.varve.cli.importer.ImportOptions;
@@ -53,13 +54,13 @@ public final class ImportCommand extends TableMutationCommand {
     protected Fields runMutation(VarveClient client) throws IOException {
         Database database = client.getDatabase(target.database);
         if (idempotencyKey == null) {
-            return importFiles(database, Optional.empty());
+            return importFiles(database, Optional::empty);
         }
         // R11: an earlier run may have committed, so a failure is uncertain until the key is resolved.
         RequestIdentity job = RequestIdentity.ofIdempotencyKey(idempotencyKey);
         recordMutation(target.database, job);
         try {
-            return importFiles(database, database.getOutcome(job).commit());
+            return importFiles(database, () -> database.getOutcome(job).commit());
         } catch (TableException | IllegalArgumentException | RejectedException e) {
             Optional<CommitResult> existing = resolveJob(database, job);
             if (existing.isEmpty()) {
@@ -90,12 +91,12 @@ public final class ImportCommand extends TableMutationCommand {
         }
     }
 
-    private Fields importFiles(Database database, Optional<CommitResult> existingCommit) throws IOException {
+    private Fields importFiles(Database database, Supplier<Optional<CommitResult>> existingCommit) throws IOException {
         CompletableFuture<SqlSession> pendingSession = SqlSession.openAsync();
-        Optional<TableSchema> schema = TableSnapshot.find(selectSnapshot(database, existingCommit), target.table)
-                .map(TableSnapshot::getSchema);
+        Snapshot snapshot = selectSnapshot(database, existingCommit.get());
         Table table = new Table(database, target.table);
         try (SqlSession session = pendingSession.join()) {
+            Optional<TableSchema> schema = TableSnapshot.find(snapshot, target.table).map(TableSnapshot::getSchema);
             Importer importer = new Importer(session, files, options);
             try (ProgressBar progress = new ProgressBar(getInvocation(), "Importing", importer.getTotalBytes());
                     TableAppender appender = importer.appendFiles(

@@ -1,7 +1,7 @@
 package io.varve.protocol.grpc;
 
-import java.util.concurrent.TimeUnit;
 import io.grpc.Metadata;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -10,8 +10,8 @@ import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.varve.protocol.Limits;
+import java.util.concurrent.TimeUnit;
 
 /** The settings that both ends of an Exchange stream share. */
 public final class GrpcSettings {
