@@ -1,10 +1,10 @@
 package io.varve.cli;
 
-import java.util.concurrent.CompletableFuture;
-import io.varve.protocol.grpc.GrpcSettings;
-import java.util.List;
 import io.varve.cli.sql.SqlLibraries;
+import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.VarveGrpc;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -1,11 +1,11 @@
 package io.varve.cli.sql;
 
-import io.varve.table.Column;
-import io.varve.table.ColumnType;
-import java.util.concurrent.CompletableFuture;
-import io.varve.table.TableSchema;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.util.Native;
+import io.varve.table.Column;
+import io.varve.table.ColumnType;
+import io.varve.table.TableSchema;
+import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;

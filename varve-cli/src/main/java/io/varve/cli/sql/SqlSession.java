@@ -65,12 +65,13 @@ public final class SqlSession implements AutoCloseable {
     /** Opens a session in the background, because that takes as long as connecting to a cluster. */
     public static CompletableFuture<SqlSession> openAsync() {
         return CompletableFuture.supplyAsync(() -> {
-            try {
-                return new SqlSession();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }).thenCombine(SqlLibraries.getCompletion(), (session, loaded) -> session);
+                    try {
+                        return new SqlSession();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .thenCombine(SqlLibraries.getCompletion(), (session, loaded) -> session);
     }
 
     private SqlSession() throws IOException {

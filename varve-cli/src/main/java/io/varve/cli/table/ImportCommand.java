@@ -1,6 +1,5 @@
 package io.varve.cli.table;
 
-import java.util.function.Supplier;
 import io.varve.cli.MutationCommand;
 import io.varve.cli.ProgressBar;
 import io.varve.cli.importer.ImportOptions;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -96,7 +96,8 @@ public final class ImportCommand extends TableMutationCommand {
         Snapshot snapshot = selectSnapshot(database, existingCommit.get());
         Table table = new Table(database, target.table);
         try (SqlSession session = pendingSession.join()) {
-            Optional<TableSchema> schema = TableSnapshot.find(snapshot, target.table).map(TableSnapshot::getSchema);
+            Optional<TableSchema> schema =
+                    TableSnapshot.find(snapshot, target.table).map(TableSnapshot::getSchema);
             Importer importer = new Importer(session, files, options);
             try (ProgressBar progress = new ProgressBar(getInvocation(), "Importing", importer.getTotalBytes());
                     TableAppender appender = importer.appendFiles(
