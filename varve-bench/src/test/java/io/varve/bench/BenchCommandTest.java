@@ -59,6 +59,18 @@ class BenchCommandTest {
         assertThat(report.toJson()).contains("\"committed_count\":16,\"killed_count\":4", "\"orphan_object_count\":0");
     }
 
+    @Tag("slow")
+    @Test
+    void contendingAndLargeCommitsAreVerifiedBesideTheirNeighbors() throws IOException {
+        Report report = runBench(
+                "isolation --floods contention,large_commits --flood-scale 0.05 --databases 10 --nodes 1 --node-jvm-option=-Xms128m --rate 200 --warmup 1s --duration 6s");
+
+        assertThat(report.toJson())
+                .containsPattern("\"neighbor_p99_ratio\":[0-9]")
+                .containsPattern("\"refusal_p99_ms\":[0-9]")
+                .containsPattern("\"removal_p50_ms\":[0-9]");
+    }
+
     @Test
     void measuresReadsAndScans() throws IOException {
         Report report = runBench(

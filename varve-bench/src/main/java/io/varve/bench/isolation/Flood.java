@@ -12,14 +12,14 @@ import java.util.function.Function;
 public enum Flood {
     /** 5,000 commits/s, each with the last version that its worker has seen as the expected version. */
     CONTENTION,
-    /** 40,000 commits/s of 1 KiB: twice the design target for one database. */
-    COMMITS,
     /** 2,000 commits/s of 64 KiB. */
     BLOCKS,
     /** 200 commits/s of 64 KiB to 4 MiB. */
     MIXED_BLOCKS,
     /** Commits that add and then remove 100,000 blocks, one after another. */
-    LARGE_COMMITS;
+    LARGE_COMMITS,
+    /** 40,000 commits/s of 1 KiB. It is last, because its backlog outlasts its phase. */
+    COMMITS;
 
     String getName() {
         return name().toLowerCase(Locale.ROOT);
