@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Decides a commit of many blocks in steps of bounded size. Each step records additions and removals with the next
@@ -38,6 +39,11 @@ public final class SteppedCommitter {
 
     /** The records of a removal are at least this large. */
     private static final int MIN_REMOVAL_BYTES = 100;
+
+    private static final int PREFETCH_GROUP_SIZE = 16_384;
+
+    /** An index page holds about twice this many blocks. */
+    private static final int PREFETCH_STRIDE = 64;
 
     private final Decision decision;
     private final Request request;
@@ -119,10 +125,7 @@ public final class SteppedCommitter {
         IndexView view = decision.getView();
         String name = request.getDatabase();
         byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
-        Blocks.prefetchBlocks(
-                view,
-                tableKey,
-                blockIds.subList(0, Math.min(blockIds.size(), decision.getStepBytes() / MIN_REMOVAL_BYTES)));
+        Blocks.prefetchBlocks(view, tableKey, selectPrefetchIds(change, table.getRemovedBlockCount()));
         long firstBlockId = requireNonNull(Tables.findHead(view, name, database.build(), tableKey))
                 .getFirstBlockId();
         Lineage lineage = new Lineage(view, name, database.build(), database.getVersion());
@@ -131,6 +134,19 @@ public final class SteppedCommitter {
             Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
             table.setRemovedBlockCount(table.getRemovedBlockCount() + 1);
         }
+    }
+
+    /** Returns this step's ids, and a sample of the rest of their group, so that later steps rarely wait for a page. */
+    private List<Long> selectPrefetchIds(TableChange change, int firstIndex) {
+        int stepEndIndex = firstIndex + decision.getStepBytes() / MIN_REMOVAL_BYTES;
+        int endIndex = Math.min(
+                change.getRemovedBlockIdsCount(), (stepEndIndex / PREFETCH_GROUP_SIZE + 1) * PREFETCH_GROUP_SIZE);
+        return IntStream.iterate(
+                        firstIndex,
+                        index -> index < endIndex,
+                        index -> index + (index < stepEndIndex ? 1 : PREFETCH_STRIDE))
+                .mapToObj(change::getRemovedBlockIds)
+                .toList();
     }
 
     /** {@code earlierBlockCount} of the uploaded blocks belong to the changes before {@code change}. */
