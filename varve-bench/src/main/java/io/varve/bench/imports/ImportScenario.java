@@ -45,7 +45,9 @@ public final class ImportScenario implements Scenario {
 
     @Override
     public long getStoredBytes() {
-        return ((long) spec.importCount() * spec.batchCount() + ImportWorker.WARM_UP_BATCH_COUNT) * spec.batchBytes();
+        return ((long) spec.importCount() * spec.batchCount()
+                        + (long) spec.getWorkerCount() * spec.getWarmUpBatchCount())
+                * spec.batchBytes();
     }
 
     @Override
@@ -138,6 +140,8 @@ public final class ImportScenario implements Scenario {
                         (double) results.size() * spec.batchCount() * spec.batchBytes() / 1e6 / seconds)
                 .put("import_commit_ms", commitSeconds * 1e3)
                 .put("last_to_first_decile_ratio", decileSeconds[decileSeconds.length - 1] / decileSeconds[0])
+                // The first tenth also fills the pipeline, which lowers its ratio.
+                .put("last_to_second_decile_ratio", decileSeconds[decileSeconds.length - 1] / decileSeconds[1])
                 .put("decile_seconds", deciles)
                 .put("tenant_p99_before_import_ms", before.getMillis(99))
                 .put("tenant_p99_during_import_ms", during.getMillis(99))

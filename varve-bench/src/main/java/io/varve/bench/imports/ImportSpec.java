@@ -24,6 +24,7 @@ public record ImportSpec(
     private static final int MAX_SHARED_BATCH_BYTES = 1_000_000;
 
     private static final int MAX_WORKER_COUNT = 5;
+    private static final int MAX_WARM_UP_BATCH_COUNT = 5000;
 
     public ImportSpec {
         checkRange("--imports", importCount, hasFaults ? MAX_WORKER_COUNT : 1, MAX_IMPORT_COUNT);
@@ -39,6 +40,11 @@ public record ImportSpec(
 
     int getWorkerCount() {
         return Math.min(importCount, MAX_WORKER_COUNT);
+    }
+
+    /** Each worker first stages and aborts this many batches, so that the first tenth does not run on cold JVMs. */
+    int getWarmUpBatchCount() {
+        return Math.min(batchCount, MAX_WARM_UP_BATCH_COUNT);
     }
 
     boolean isKilledWorker(int workerIndex) {

@@ -30,7 +30,6 @@ import java.util.stream.IntStream;
 public final class ImportWorker {
     static final ObjectMapper JSON = new ObjectMapper();
     static final int DECILE_COUNT = 10;
-    static final int WARM_UP_BATCH_COUNT = 250;
 
     /**
      * One import. {@code error} is empty if it committed.
@@ -88,7 +87,7 @@ public final class ImportWorker {
 
     private void warmUp(int importIndex) {
         OpenImport open = beginImport(importIndex);
-        stageBatches(open, 0, Math.min(WARM_UP_BATCH_COUNT, spec.batchCount()));
+        stageBatches(open, 0, spec.getWarmUpBatchCount());
         open.transaction().createSavepoint();
         open.transaction().abort();
     }
