@@ -49,12 +49,13 @@ public final class Listing<T> implements Iterable<T> {
         return new Listing<>(firstSource, Math.min(entryCount, maxEntryCount));
     }
 
-    /** Returns an iterator that blocks for each page. */
+    /** Returns an iterator that blocks for each page. From the second page on, it requests the next one in advance. */
     @Override
     public Iterator<T> iterator() {
         return new AbstractIterator<>() {
             private Iterator<T> entries = Collections.emptyIterator();
             private @Nullable PageSource<T> source = firstSource;
+            private @Nullable Call<Page<T>> prefetchedPage;
             private long remainingCount = maxEntryCount;
 
             @Override
@@ -63,10 +64,15 @@ public final class Listing<T> implements Iterable<T> {
                     if (source == null || remainingCount <= 0) {
                         return endOfData();
                     }
-                    Page<T> page = fetchPage(source, remainingCount).awaitResult();
+                    boolean isFirstPage = remainingCount == maxEntryCount;
+                    Page<T> page =
+                            (prefetchedPage == null ? fetchPage(source, remainingCount) : prefetchedPage).awaitResult();
                     entries = page.entries().iterator();
                     source = page.next();
                     remainingCount -= page.entries().size();
+                    prefetchedPage = isFirstPage || source == null || remainingCount <= 0
+                            ? null
+                            : fetchPage(source, remainingCount);
                 }
                 return entries.next();
             }

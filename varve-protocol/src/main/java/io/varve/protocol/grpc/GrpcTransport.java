@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ public final class GrpcTransport implements Transport {
     }
 
     /** After a reload of the credentials, new requests use new connections, and the old ones close when idle. */
-    private record ConnectionKey(String address, TrafficClass trafficClass, ChannelSecurity security) {}
+    private record ConnectionKey(String address, TrafficClass trafficClass, int stripe, ChannelSecurity security) {}
 
     /** Precedes the reason in the message of a failure that a TLS error caused. */
     public static final String TLS_FAILURE_PREFIX = "TLS failed: ";
@@ -45,7 +47,10 @@ public final class GrpcTransport implements Transport {
     public static final String DENIAL_PREFIX = "refused the caller: ";
 
     private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
-    private static final int MAX_BULK_THREAD_COUNT = 4;
+    private static final int BULK_THREAD_COUNT =
+            Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final int MAX_UNSTRIPED_BLOCK_READS = 8;
+    private static final int STRIPE_BYTES = 1 << 20;
     /** No commit waits for a standby, and a takeover reads the last segments from the store in any case. */
     private static final int REPLICATION_INTERVAL_MILLIS = 5;
 
@@ -54,6 +59,8 @@ public final class GrpcTransport implements Transport {
     private final EventLoopGroup sharedEventLoop;
     private final EventLoopGroup bulkEventLoops;
     private final Map<ConnectionKey, Connection> connections = new ConcurrentHashMap<>();
+    private final AtomicInteger pendingBlockReadCount = new AtomicInteger();
+    private final AtomicLong stripedBytes = new AtomicLong();
     // Guarded by this.
     private boolean isClosed;
 
@@ -61,9 +68,7 @@ public final class GrpcTransport implements Transport {
         security = ChannelSecurity.loadCredentials(credentials);
         this.method = method;
         sharedEventLoop = GrpcSettings.newEventLoopGroup(name, 1);
-        bulkEventLoops = GrpcSettings.newEventLoopGroup(
-                name + "-bulk",
-                Math.min(MAX_BULK_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        bulkEventLoops = GrpcSettings.newEventLoopGroup(name + "-bulk", BULK_THREAD_COUNT);
     }
 
     /** Returns a transport to the public service of nodes without TLS and authentication. */
@@ -84,7 +89,8 @@ public final class GrpcTransport implements Transport {
     @Override
     public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
         PendingCall call = new PendingCall(request, timeoutNanos);
-        ConnectionKey key = new ConnectionKey(address, classifyRequest(request), security.getValue());
+        ConnectionKey key =
+                new ConnectionKey(address, classifyRequest(request), selectStripe(call), security.getValue());
         Connection connection = connections.get(key);
         while (connection == null || !connection.tryEnqueue(call)) {
             connection = openConnection(key, connection);
@@ -135,13 +141,30 @@ public final class GrpcTransport implements Transport {
                         idle -> connections.remove(key, idle)));
     }
 
+    /** One connection carries about 1 GB/s, so a scan uses one for each thread (journal/block-scans.md). */
+    private int selectStripe(PendingCall call) {
+        if (!returnsBlock(call.request)) {
+            return 0;
+        }
+        call.thenRun(pendingBlockReadCount::decrementAndGet);
+        if (pendingBlockReadCount.incrementAndGet() <= MAX_UNSTRIPED_BLOCK_READS) {
+            return 0;
+        }
+        int blockBytes = call.request.getReadBlock().getMaxStoredSize();
+        return Math.floorMod(
+                stripedBytes.addAndGet(blockBytes > 0 ? blockBytes : STRIPE_BYTES) / STRIPE_BYTES, BULK_THREAD_COUNT);
+    }
+
+    /** A forwarded read_block returns only a location. */
+    private static boolean returnsBlock(Request request) {
+        return request.hasReadBlock() && !request.hasInternal();
+    }
+
     private static TrafficClass classifyRequest(Request request) {
         if (Requests.getKind(request) == Requests.Kind.NODE) {
             return request.getPeer().hasStandbyUpdate() ? TrafficClass.REPLICATION : TrafficClass.CONTROL;
         }
-        // A forwarded read_block returns only a location.
-        boolean returnsBlock = request.hasReadBlock() && !request.hasInternal();
-        return returnsBlock || request.getSerializedSize() > MAX_SMALL_REQUEST_BYTES
+        return returnsBlock(request) || request.getSerializedSize() > MAX_SMALL_REQUEST_BYTES
                 ? TrafficClass.BULK
                 : TrafficClass.SMALL;
     }
