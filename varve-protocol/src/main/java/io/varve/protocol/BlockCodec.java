@@ -16,8 +16,8 @@ import io.varve.protocol.v1.NewBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** Compresses, hashes and verifies block content. */
 public final class BlockCodec {
@@ -25,18 +25,20 @@ public final class BlockCodec {
 
     private static final int COMPRESSION_LEVEL = 1;
 
-    // A pool bounds native memory, which thread-local contexts in short-lived threads would not.
-    private static final Queue<Context> IDLE_CONTEXTS =
-            new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
+    // A pool bounds native memory, which thread-local contexts in short-lived threads would not. A thread always uses
+    // the same slot, because a context whose tables are in another core's cache is much slower.
+    private static final AtomicReferenceArray<@Nullable Context> IDLE_CONTEXTS =
+            new AtomicReferenceArray<>(4 * Runtime.getRuntime().availableProcessors());
 
     private BlockCodec() {}
 
     /** Returns a block with the compressed form, hash and size of {@code content}. */
     public static NewBlock.Builder compressBlock(byte[] content) {
-        Context idleContext = IDLE_CONTEXTS.poll();
+        int slot = (int) (Thread.currentThread().getId() % IDLE_CONTEXTS.length());
+        Context idleContext = IDLE_CONTEXTS.getAndSet(slot, null);
         Context context = idleContext == null ? new Context() : idleContext;
         byte[] compressed = context.compressContent(content);
-        if (!IDLE_CONTEXTS.offer(context)) {
+        if (!IDLE_CONTEXTS.compareAndSet(slot, null, context)) {
             context.zstd.close();
         }
         return NewBlock.newBuilder()
