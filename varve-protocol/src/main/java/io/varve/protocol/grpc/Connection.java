@@ -128,21 +128,21 @@ final class Connection {
         }
     }
 
-    private RequestBatch takeBatch() {
-        RequestBatch.Builder batch = RequestBatch.newBuilder();
+    private OutgoingBatch takeBatch() {
+        OutgoingBatch batch = new OutgoingBatch(nextCallId);
         long batchBytes = 0;
         PendingCall call;
         while (batchBytes < GrpcSettings.TARGET_BATCH_BYTES && (call = unsentCalls.poll()) != null) {
             if (call.isObsolete) {
                 call.complete(Transport.CANCELLED);
             } else {
-                sentCalls.put(nextCallId, call);
-                batch.addCallIds(nextCallId++).addRequests(call.request);
+                sentCalls.put(nextCallId++, call);
+                batch.addCall(call);
             }
             batchBytes += getQueuedSize(call);
         }
         unsentBytes.addAndGet(-batchBytes);
-        return batch.build();
+        return batch;
     }
 
     /** Uses a new channel each time, because a failed channel would wait a second or more before it reconnects. */
@@ -282,19 +282,22 @@ final class Connection {
     }
 
     private static int getQueuedSize(PendingCall call) {
-        return call.request.getSerializedSize() + CALL_OVERHEAD_BYTES;
+        return call.requestSize + CALL_OVERHEAD_BYTES;
     }
 
     private final class ExchangeStream extends ClientCall.Listener<ResponseBatch> {
         final ManagedChannel channel;
-        final ClientCall<RequestBatch, ResponseBatch> call;
+        final ClientCall<OutgoingBatch, ResponseBatch> call;
         boolean wasReady;
         boolean wasAccepted;
         int connectSweepCount;
 
         ExchangeStream(ManagedChannel channel) {
             this.channel = channel;
-            call = channel.newCall(method, CallOptions.DEFAULT);
+            call = channel.newCall(
+                    method.toBuilder(OutgoingBatch.MARSHALLER, method.getResponseMarshaller())
+                            .build(),
+                    CallOptions.DEFAULT);
         }
 
         @Override

@@ -1,24 +1,45 @@
 package io.varve.protocol.grpc;
 
+import com.google.protobuf.CodedOutputStream;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One request and the future of its response. */
 final class PendingCall extends CompletableFuture<Response> {
+    /** Copying a larger request once more costs more than the cache misses on its objects. */
+    private static final int MAX_ENCODED_BYTES = 4 << 10;
+
+    private byte @Nullable [] encodedRequest;
+
+    final int requestSize;
     final Request request;
     final long deadlineNanos;
     volatile boolean isObsolete;
 
     PendingCall(Request request, long timeoutNanos) {
+        // The sender has the request's objects in its CPU cache, and the one network thread does not.
+        requestSize = request.getSerializedSize();
+        encodedRequest = requestSize <= MAX_ENCODED_BYTES ? request.toByteArray() : null;
         this.request = request;
         deadlineNanos = System.nanoTime() + timeoutNanos;
     }
 
     boolean isExpired(long nowNanos) {
         return nowNanos - deadlineNanos >= 0;
+    }
+
+    void writeRequest(int fieldNumber, CodedOutputStream output) throws IOException {
+        if (encodedRequest == null) {
+            output.writeMessage(fieldNumber, request);
+        } else {
+            output.writeByteArray(fieldNumber, encodedRequest);
+            encodedRequest = null;
+        }
     }
 
     void fail(FailureCode code, String message) {
