@@ -25,6 +25,12 @@ final class Poller {
 
     static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_STEP_NANOS = 5 * INTERVAL_NANOS;
+
+    /** Visiting this many tasks at every interval costs a tenth of a client's CPU time (journal/commit-cpu.md). */
+    private static final int BUSY_TASK_COUNT = 1024;
+
+    private static final long BUSY_SCAN_INTERVAL_NANOS = 5 * INTERVAL_NANOS;
+    private static final long FREQUENT_SCAN_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final String CLOSED_REASON = "The client is closed";
 
     private final Environment environment;
@@ -33,6 +39,11 @@ final class Poller {
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private final AtomicLong clockNanos = new AtomicLong();
     private volatile boolean isClosed;
+    private volatile long frequentScanEndNanos;
+
+    // Confined to the event loop.
+    private long lastScanNanos;
+    private int remainingTaskCount;
 
     Poller(Environment environment) {
         this.environment = environment;
@@ -54,6 +65,11 @@ final class Poller {
         }
     }
 
+    /** Polls at every interval for a second, even if there are many tasks, because some may need a re-send. */
+    void requestFrequentScans() {
+        frequentScanEndNanos = getTimeNanos() + FREQUENT_SCAN_NANOS;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -70,11 +86,26 @@ final class Poller {
         }
     }
 
+    private void scanTasks(long nowNanos) {
+        lastScanNanos = nowNanos;
+        int[] remainingCount = {0};
+        tasks.removeIf(task -> {
+            boolean isPending = task.poll(nowNanos);
+            remainingCount[0] += isPending ? 1 : 0;
+            return !isPending;
+        });
+        remainingTaskCount = remainingCount[0];
+    }
+
     private void pollTasks(long previousPollNanos) {
         long pollNanos = environment.nanoTime();
         long nowNanos = clockNanos.addAndGet(Math.min(pollNanos - previousPollNanos, MAX_STEP_NANOS));
         try {
-            tasks.removeIf(task -> !task.poll(nowNanos));
+            if (remainingTaskCount < BUSY_TASK_COUNT
+                    || nowNanos < frequentScanEndNanos
+                    || nowNanos - lastScanNanos >= BUSY_SCAN_INTERVAL_NANOS) {
+                scanTasks(nowNanos);
+            }
         } finally {
             isScheduled.set(false);
             if (!tasks.isEmpty()) {

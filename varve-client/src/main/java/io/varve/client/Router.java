@@ -7,6 +7,7 @@ import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetClusterStatus;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
@@ -157,6 +158,9 @@ final class Router {
             call = CompletableFuture.failedFuture(e);
         }
         call.whenComplete((response, error) -> {
+            if (error != null || mayCauseResend(response)) {
+                poller.requestFrequentScans();
+            }
             if (error != null || response.getResultCase() == Response.ResultCase.RESULT_NOT_SET) {
                 handler.accept(Failures.newResponse(
                         FailureCode.INTERNAL,
@@ -170,6 +174,11 @@ final class Router {
             handler.accept(response);
         });
         return call;
+    }
+
+    private static boolean mayCauseResend(Response response) {
+        return (response.hasFailure() && response.getFailure().getOutcomeClass() != OutcomeClass.REFUSED)
+                || !response.getLeaderAddress().isEmpty();
     }
 
     void cancelIfUnsent(CompletableFuture<Response> call) {
@@ -208,6 +217,7 @@ final class Router {
     /** Tests {@code node} and refreshes the route of {@code shard}, at a limited rate. Nodes answer from memory. */
     private void probeNode(NodeState node, int shard, long minIntervalNanos) {
         if (node != fallbackNode && node.tryStartProbe(shard, poller.getTimeNanos(), minIntervalNanos)) {
+            poller.requestFrequentScans();
             // The caller may hold a lock.
             eventLoop.execute(() -> send(
                     new Selection(node, ShardMap.UNKNOWN_SHARD, null),
