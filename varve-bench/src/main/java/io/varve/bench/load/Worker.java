@@ -25,7 +25,7 @@ public final class Worker {
 
     private static final int MAX_SENDER_COUNT = 4;
     /** About half of what one thread can compress, in stored bytes. */
-    private static final double SENDER_BYTES_PER_SECOND = 24e6;
+    private static final double SENDER_BYTES_PER_SECOND = 56e6;
     /** Compressing a block of this stored size delays the next request by about a millisecond. */
     private static final int LARGE_BLOCK_BYTES = 32 << 10;
 
