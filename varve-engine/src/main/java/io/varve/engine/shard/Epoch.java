@@ -88,8 +88,9 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     /** Runs {@code reader} once its pages are cached, unless the epoch has ended by then. */
     <T> CompletableFuture<T> readState(Function<IndexView, CompletableFuture<T>> reader) {
-        return index.read(view -> endCause == null ? reader.apply(view) : CompletableFuture.<T>failedFuture(endCause))
-                .thenCompose(Function.identity());
+        CompletableFuture<CompletableFuture<T>> read =
+                index.read(view -> endCause == null ? reader.apply(view) : CompletableFuture.<T>failedFuture(endCause));
+        return read.isDone() && !read.isCompletedExceptionally() ? read.join() : read.thenCompose(Function.identity());
     }
 
     Decision newDecision(IndexView view) {

@@ -28,6 +28,10 @@ final class FairShare {
     /** The time constant of the exponential decay of all rates. */
     private static final double DECAY_SECONDS = 0.25;
 
+    /** A lookup among this many databases misses the CPU cache, so only a sample of small decisions is counted. */
+    private static final int MIN_SAMPLED_DATABASE_COUNT = 256;
+
+    private static final int SAMPLING_PERIOD = 8;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long RESCALE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long QUEUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -46,6 +50,9 @@ final class FairShare {
     private double totalLogRate;
     private long rescaleNanos;
 
+    /** The last database that had most of the rate. No other can exceed its share. */
+    private String majorityDatabase = "";
+
     FairShare(Environment environment, EventLoop eventLoop) {
         this.environment = environment;
         this.eventLoop = eventLoop;
@@ -54,15 +61,22 @@ final class FairShare {
 
     /** Counts the records and inline blocks of one decision. */
     void recordLogBytes(String database, long byteCount) {
+        boolean isSampled = byteCount < MIN_UPLOAD_BYTES && usageByDatabase.size() >= MIN_SAMPLED_DATABASE_COUNT;
+        if (isSampled && environment.getRandom().nextInt(SAMPLING_PERIOD) != 0) {
+            return;
+        }
         long nowNanos = environment.nanoTime();
         if (nowNanos - rescaleNanos >= RESCALE_INTERVAL_NANOS) {
             rescaleRates(nowNanos);
         }
-        double rate = toScaledRate(byteCount, nowNanos);
+        double rate = toScaledRate(isSampled ? SAMPLING_PERIOD * byteCount : byteCount, nowNanos);
         Usage usage = usageByDatabase.computeIfAbsent(database, ignored -> new Usage());
         usage.logRate += rate;
         usage.lastUseNanos = nowNanos;
         totalLogRate += rate;
+        if (2 * usage.logRate > totalLogRate) {
+            majorityDatabase = database;
+        }
     }
 
     /** Returns whether a commit's blocks may be inline. Redirected bytes count too, so a flood stays out of the log. */
@@ -108,7 +122,7 @@ final class FairShare {
     }
 
     private boolean exceedsShare(String database, double minBytesPerSecond) {
-        Usage usage = usageByDatabase.get(database);
+        Usage usage = database.equals(majorityDatabase) ? usageByDatabase.get(database) : null;
         return usage != null && exceedsShare(usage, 0, minBytesPerSecond);
     }
 

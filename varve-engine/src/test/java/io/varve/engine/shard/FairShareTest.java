@@ -70,6 +70,25 @@ class FairShareTest {
                 .isSorted();
     }
 
+    @Test
+    void sampledRatesSeparateAFloodFromManyNeighbors() {
+        FairShare fairShare = new FairShare(environment, environment);
+        for (int index = 0; index < 1000; index++) {
+            fairShare.recordLogBytes(NEIGHBOR + index, 100);
+        }
+        // A burst of 8 MiB has the rate limit of 32 MiB/s.
+        for (int index = 0; index < 3000; index++) {
+            fairShare.recordLogBytes("flood", SMALL_BYTES);
+        }
+        assertThat(fairShare.isDominant("flood")).isTrue();
+        assertThat(fairShare.mustWait("flood")).isFalse();
+        for (int index = 0; index < 2500; index++) {
+            fairShare.recordLogBytes("flood", SMALL_BYTES);
+        }
+        assertThat(fairShare.mustWait("flood")).isTrue();
+        assertThat(fairShare.mustWait(NEIGHBOR + 0)).isFalse();
+    }
+
     /** Sends commits for 250 ms, and then waits for two store round trips. The neighbor sends 500 a second, or none. */
     private void sendCommits(int floodCommitsPerMilli, int floodBytes, int neighborBytes) {
         NewBlock floodBlock = newBlock(floodBytes);

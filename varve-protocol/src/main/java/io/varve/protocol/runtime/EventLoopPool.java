@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class EventLoopPool {
     private static final Logger LOGGER = LoggerFactory.getLogger(EventLoopPool.class);
-    private static final long MAX_QUEUE_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("tp.queue", 200));
+    private static final long MAX_QUEUE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     /** Bounds how long one loop's backlog delays the other loops and the timers. */
     private static final int MAX_BATCH_TASKS = 32;
 
