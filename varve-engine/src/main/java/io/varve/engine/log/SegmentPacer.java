@@ -25,6 +25,7 @@ final class SegmentPacer {
 
     private static final int BULK_BYTES_PER_DECISION = 16 << 10;
     private static final int SPARSE_DECISIONS_PER_SEGMENT = 5;
+    private static final int DENSE_DECISIONS_PER_SEGMENT = 22;
     private static final int MEAN_SEGMENT_COUNT = 16;
 
     private final WritePolicy policy;
@@ -70,8 +71,16 @@ final class SegmentPacer {
         if (policy != WritePolicy.HEDGED) {
             return Urgency.BACKGROUND;
         }
-        Urgency urgency = meanDecisionCount < SPARSE_DECISIONS_PER_SEGMENT ? Urgency.CRITICAL_SPARSE : Urgency.CRITICAL;
-        boolean isBulk = meanSegmentBytes > BULK_BYTES_PER_DECISION * meanDecisionCount;
-        return hedgePolicy.limitUrgency(isBulk ? Urgency.CRITICAL_BULK : urgency, segmentBytes, nowNanos);
+        return hedgePolicy.limitUrgency(selectUrgency(), segmentBytes, nowNanos);
+    }
+
+    private Urgency selectUrgency() {
+        if (meanSegmentBytes > BULK_BYTES_PER_DECISION * meanDecisionCount) {
+            return Urgency.CRITICAL_BULK;
+        }
+        if (meanDecisionCount < SPARSE_DECISIONS_PER_SEGMENT) {
+            return Urgency.CRITICAL_SPARSE;
+        }
+        return meanDecisionCount < DENSE_DECISIONS_PER_SEGMENT ? Urgency.CRITICAL : Urgency.CRITICAL_DENSE;
     }
 }

@@ -2,6 +2,7 @@ package io.varve.engine.store;
 
 import com.google.common.primitives.Doubles;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,9 @@ public final class HedgePolicy {
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** The segments of two busy shards. On a node with more, five copies would cost too much CPU time. */
+    private static final int MAX_DENSE_SEGMENTS_PER_WINDOW = 100;
+
     /** The share of first read-backs that should miss. Each miss of a bulk write costs a hedge and its bytes. */
     private static final double READ_BACK_MISS_SHARE = 0.21;
 
@@ -53,6 +57,8 @@ public final class HedgePolicy {
     private long futileHedgeCount;
     private long windowStartNanos;
     private long windowBytes;
+    private int windowSegmentCount;
+    private int previousSegmentCount;
     private double segmentBytesPerSecond;
 
     HedgePolicy(long nowNanos) {
@@ -74,19 +80,26 @@ public final class HedgePolicy {
         return conflictRate < 0.5;
     }
 
-    /** Counts a segment, and returns {@code urgency} or a lower one whose copies fit the node's bandwidth budget. */
+    /** Counts a segment, and returns {@code urgency} or a lower one whose copies fit the node's budgets. */
     public synchronized Urgency limitUrgency(Urgency urgency, long segmentBytes, long nowNanos) {
         windowBytes += segmentBytes;
+        windowSegmentCount++;
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= RATE_WINDOW_NANOS) {
             segmentBytesPerSecond = 1e9 * windowBytes / elapsedNanos;
+            previousSegmentCount = windowSegmentCount;
             windowStartNanos = nowNanos;
             windowBytes = 0;
+            windowSegmentCount = 0;
         }
-        if (segmentBytesPerSecond * (urgency.copyCount - 1) <= COPY_BYTES_PER_SECOND) {
-            return urgency;
+        boolean hasFewSegments = Math.max(previousSegmentCount, windowSegmentCount) <= MAX_DENSE_SEGMENTS_PER_WINDOW;
+        for (Urgency candidate : EnumSet.range(urgency, Urgency.CRITICAL_BULK)) {
+            if (segmentBytesPerSecond * (candidate.copyCount - 1) <= COPY_BYTES_PER_SECOND
+                    && (hasFewSegments || candidate != Urgency.CRITICAL_DENSE)) {
+                return candidate;
+            }
         }
-        return segmentBytesPerSecond <= COPY_BYTES_PER_SECOND ? Urgency.CRITICAL_SPARSE : Urgency.CRITICAL_BULK;
+        return Urgency.CRITICAL_BULK;
     }
 
     /** Returns the delay between attempt number {@code attemptCount}, counted from 1, and its hedge. */

@@ -2,6 +2,8 @@ package io.varve.engine.store;
 
 /** Who waits for a store operation, which decides how much its latency is worth. See journal/write-policy.md. */
 public enum Urgency {
+    /** So many commits wait that five copies cost each about a fifth of a write. */
+    CRITICAL_DENSE(5, 0.95, 0.1),
     /** Many commits wait: a busy shard's segments and the root swap of a takeover. */
     CRITICAL(3, 0.95, 0.1),
     /** A few commits wait, so each bears more of the cost of a copy. */
