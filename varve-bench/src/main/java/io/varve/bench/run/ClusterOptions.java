@@ -28,6 +28,10 @@ final class ClusterOptions {
     /** An estimate of the log records and index entries that the store holds for a commit, besides its block. */
     private static final int METADATA_BYTES = 1000;
 
+    /** SlateDB stores a block in its log, in a level 0 table and after compaction. */
+    private static final int PEER_COPY_COUNT = 3;
+
+
     @Option(names = "--nodes", scope = INHERIT, paramLabel = "N", description = "Number of nodes. Default: 3.")
     int nodeCount = 3;
 
@@ -92,12 +96,13 @@ final class ClusterOptions {
     }
 
     /** Memory is touched before the run, because page faults on a virtual machine would dominate the tail. */
-    ClusterConfig createConfig(Path directory, LoadSpec spec, Scenario scenario) {
+    ClusterConfig createConfig(Path directory, LoadSpec spec, Scenario scenario, boolean hasPeer) {
         Traffic traffic = spec.traffic();
         double commitCount = traffic.commitsPerSecond() * spec.window().endMicros() / 1e6;
+        double blockBytes = traffic.blockSizes().getMeanBytes() * (hasPeer ? 1 + PEER_COPY_COUNT : 1);
         long storeMib = 256
                 + (scenario.getStoredBytes() >> 20)
-                + ((long) (commitCount * (traffic.blockSizes().getMeanBytes() + METADATA_BYTES)) >> 20);
+                + ((long) (commitCount * (blockBytes + METADATA_BYTES)) >> 20);
         ClusterConfig config = new ClusterConfig(directory).nodeCount(nodeCount).shardCount(shardCount);
         long heapMib = Math.min(4096, MEMORY_MIB / 4 / nodeCount);
         return config.profile(LatencyProfile.parseName(profileName))
