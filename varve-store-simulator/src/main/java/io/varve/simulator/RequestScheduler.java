@@ -84,13 +84,7 @@ final class RequestScheduler {
                 return;
             }
             runAfter(
-                    plan.getRandom()
-                            .nextLong(
-                                    System.getenv().containsKey("VARVE_EXPERIMENT_LATE_EFFECT")
-                                                    && request instanceof PutRequest
-                                            ? minimumLatencyNanos * 9 / 10
-                                            : 0,
-                                    minimumLatencyNanos + 1),
+                    plan.getRandom().nextLong(minimumLatencyNanos + 1),
                     () -> executeRequest()
                             .thenAccept(response ->
                                     scheduleReply(plan.alterResponse(response), plan.getExclusiveDelayNanos())));

@@ -25,8 +25,7 @@ final class SegmentPacer {
 
     private static final int BULK_BYTES_PER_DECISION = 16 << 10;
     private static final int SPARSE_DECISIONS_PER_SEGMENT = 5;
-    private static final int DENSE_DECISIONS_PER_SEGMENT =
-            System.getenv().containsKey("VARVE_EXPERIMENT_THREE_COPIES") ? Integer.MAX_VALUE : 22;
+    private static final int DENSE_DECISIONS_PER_SEGMENT = 22;
     private static final int MEAN_SEGMENT_COUNT = 16;
 
     private final WritePolicy policy;

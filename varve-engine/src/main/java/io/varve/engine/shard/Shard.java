@@ -166,9 +166,6 @@ public final class Shard {
 
     /** Catches up from the store and loads the index pages that a leader needs first. */
     public CompletableFuture<Void> warmUp() {
-        if (System.getenv().containsKey("VARVE_EXPERIMENT_COLD_STANDBY")) {
-            return CompletableFuture.completedFuture(null);
-        }
         return callOnLoop(() ->
                 replica.catchUp().thenCompose(ignored -> replica.getIndex().warmCache()));
     }

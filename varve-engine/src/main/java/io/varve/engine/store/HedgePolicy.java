@@ -118,10 +118,7 @@ public final class HedgePolicy {
     /** Returns the delay of a write's first {@link ReadBack}, or 0 if it gets none. */
     synchronized long getReadBackDelayNanos(RequestClass request) {
         long medianNanos = getWindow(request).getQuantileNanos(0.5);
-        if (System.getenv().containsKey("VARVE_EXPERIMENT_NO_READ_BACK")
-                || !request.urgency().isCritical()
-                || medianNanos <= MIN_HEDGE_DELAY_NANOS
-                || credit < 0) {
+        if (!request.urgency().isCritical() || medianNanos <= MIN_HEDGE_DELAY_NANOS || credit < 0) {
             return 0;
         }
         return (long) (medianNanos * getReadBackFactor(request.urgency()));

@@ -24,8 +24,7 @@ final class StandbyChannel {
 
     /** Sends {@code update}, or drops it if the standby is too slow. The standby fills gaps from the store. */
     CompletableFuture<Void> sendUpdate(NodeDescriptor standby, int shard, ByteString update) {
-        if (System.getenv().containsKey("VARVE_EXPERIMENT_COLD_STANDBY")
-                || pendingBytes.getOrDefault(standby.getId(), 0L) >= MAX_PENDING_BYTES_PER_PEER) {
+        if (pendingBytes.getOrDefault(standby.getId(), 0L) >= MAX_PENDING_BYTES_PER_PEER) {
             return CompletableFuture.completedFuture(null);
         }
         long byteCount = (long) update.size() + UPDATE_OVERHEAD_BYTES;
