@@ -125,6 +125,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     public static void main(String[] arguments) {
         CommandLine commandLine = new CommandLine(new NodeCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((error, command, parseResult) -> {
                     command.getErr()
                             .println("Error: " + Objects.requireNonNullElse(error.getMessage(), error.toString()));

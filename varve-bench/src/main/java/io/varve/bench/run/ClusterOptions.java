@@ -31,7 +31,6 @@ final class ClusterOptions {
     /** SlateDB stores a block in its log, in a level 0 table and after compaction. */
     private static final int PEER_COPY_COUNT = 3;
 
-
     @Option(names = "--nodes", scope = INHERIT, paramLabel = "N", description = "Number of nodes. Default: 3.")
     int nodeCount = 3;
 
@@ -100,9 +99,8 @@ final class ClusterOptions {
         Traffic traffic = spec.traffic();
         double commitCount = traffic.commitsPerSecond() * spec.window().endMicros() / 1e6;
         double blockBytes = traffic.blockSizes().getMeanBytes() * (hasPeer ? 1 + PEER_COPY_COUNT : 1);
-        long storeMib = 256
-                + (scenario.getStoredBytes() >> 20)
-                + ((long) (commitCount * (blockBytes + METADATA_BYTES)) >> 20);
+        long storeMib =
+                256 + (scenario.getStoredBytes() >> 20) + ((long) (commitCount * (blockBytes + METADATA_BYTES)) >> 20);
         ClusterConfig config = new ClusterConfig(directory).nodeCount(nodeCount).shardCount(shardCount);
         long heapMib = Math.min(4096, MEMORY_MIB / 4 / nodeCount);
         return config.profile(LatencyProfile.parseName(profileName))
