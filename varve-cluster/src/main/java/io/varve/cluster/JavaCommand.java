@@ -33,6 +33,12 @@ public final class JavaCommand {
         return this;
     }
 
+    /** Adds options that those of {@link #addJvmOptions} override. */
+    public JavaCommand addDefaultJvmOptions(List<String> options) {
+        jvmOptions.addAll(0, options);
+        return this;
+    }
+
     public JavaCommand appendClassPath(String entries) {
         classPath += File.pathSeparator + entries;
         return this;

@@ -37,7 +37,7 @@ public final class WorkerGroup implements AutoCloseable {
             String logFile = filePrefix + "-" + index + ".operations";
             JavaProcess process = commandFactory
                     .apply(Path.of(filePrefix + "-" + index + ".log"))
-                    .addJvmOptions(createJvmOptions(spec))
+                    .addDefaultJvmOptions(createJvmOptions(spec))
                     .piped()
                     .start();
             processes.add(process);

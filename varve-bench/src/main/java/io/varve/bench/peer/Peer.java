@@ -55,8 +55,9 @@ public enum Peer {
                 .map(setting -> "-D" + PeerDriver.SETTING_PREFIX + setting.getKey() + "=" + setting.getValue())
                 .toList();
         // G1 processes the native binding's many cleaner references in pauses, which would count against the peer.
+        // The peer runs inside this process, so it gets a node's heap and not a worker's.
         return logFile -> new JavaCommand(mainClassName, logFile)
-                .addJvmOptions(List.of("-XX:+UseZGC"))
+                .addJvmOptions(List.of("-XX:+UseZGC", "-Xms4g", "-Xmx4g"))
                 .appendClassPath(classPath)
                 .addJvmOptions(properties);
     }
