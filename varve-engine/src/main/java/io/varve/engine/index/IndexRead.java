@@ -19,6 +19,12 @@ final class IndexRead<T> implements IndexView {
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private boolean isRunning;
 
+    /** The reads of this attempt. The first attempt, which is usually the only one, records none. */
+    private @Nullable List<Runnable> attemptReads;
+
+    /** The reads of the attempt that came furthest. */
+    private List<Runnable> furthestReads = List.of();
+
     IndexRead(Index index, Function<IndexView, T> reader) {
         this.index = index;
         this.reader = reader;
@@ -44,6 +50,7 @@ final class IndexRead<T> implements IndexView {
                 return;
             }
         }
+        prefetchRemainingReads();
         extents.awaitLoads().whenComplete((ignored, error) -> {
             if (error != null) {
                 result.completeExceptionally(Futures.unwrapCause(error));
@@ -51,6 +58,20 @@ final class IndexRead<T> implements IndexView {
                 runAttempt();
             }
         });
+    }
+
+    /**
+     * A flush or merge can make an attempt miss earlier than its predecessor. Loading the later reads one by one again
+     * could take longer than the next flush, and the reader would starve.
+     */
+    private void prefetchRemainingReads() {
+        List<Runnable> reads = attemptReads == null ? List.of() : attemptReads;
+        attemptReads = new ArrayList<>();
+        if (reads.size() >= furthestReads.size()) {
+            furthestReads = reads;
+        } else {
+            runReads(furthestReads.subList(reads.size(), furthestReads.size()));
+        }
     }
 
     private T runReader() {
@@ -65,6 +86,13 @@ final class IndexRead<T> implements IndexView {
     @Override
     public @Nullable ByteString get(Family family, byte[] key) {
         checkRunning();
+        if (attemptReads != null) {
+            attemptReads.add(() -> findValue(family, key));
+        }
+        return findValue(family, key);
+    }
+
+    private @Nullable ByteString findValue(Family family, byte[] key) {
         long hash = ByteArrays.hashKey(key, 0, key.length);
         IndexEntry entry = index.activeTable.getFamily(family).findEntry(key, hash);
         if (entry == null && index.frozenTable != null) {
@@ -126,6 +154,13 @@ final class IndexRead<T> implements IndexView {
 
     private Cursor openCursor(Family family, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
         checkRunning();
+        if (attemptReads != null) {
+            attemptReads.add(() -> newCursor(family, fromInclusive, toExclusive, versionBound).next());
+        }
+        return newCursor(family, fromInclusive, toExclusive, versionBound);
+    }
+
+    private Cursor newCursor(Family family, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
         List<EntryCursor> memoryCursors = new ArrayList<>();
         index.activeTable.getFamily(family).getOrder().addCursors(fromInclusive, toExclusive, memoryCursors);
         if (index.frozenTable != null) {
@@ -140,17 +175,22 @@ final class IndexRead<T> implements IndexView {
 
     @Override
     public void prefetch(List<Runnable> reads) {
-        CacheMissException miss = null;
+        if (!runReads(reads)) {
+            throw new CacheMissException();
+        }
+    }
+
+    /** Runs all of {@code reads}, and returns whether none missed. */
+    private static boolean runReads(List<Runnable> reads) {
+        boolean isComplete = true;
         for (Runnable read : reads) {
             try {
                 read.run();
             } catch (CacheMissException e) {
-                miss = e;
+                isComplete = false;
             }
         }
-        if (miss != null) {
-            throw miss;
-        }
+        return isComplete;
     }
 
     private void checkRunning() {

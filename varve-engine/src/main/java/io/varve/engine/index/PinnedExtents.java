@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** The extents that one {@link Index#read} call has loaded, which stay available to it even if the cache evicts them. */
+/** The extents that one {@link Index#read} call has used since its first miss, which stay available to it even if the cache evicts them. */
 final class PinnedExtents {
     private final Index index;
     private final Map<Extent, byte[]> contents = new HashMap<>();
@@ -24,6 +24,8 @@ final class PinnedExtents {
         byte[] footer = section.getCachedFooter(index.cache);
         if (footer == null) {
             footer = contents.get(section.footerExtent);
+        } else if (!contents.isEmpty()) {
+            contents.put(section.footerExtent, footer);
         }
         if (footer == null) {
             startLoad(section, List.of(section.footerExtent), CachePartition.forFooter(section.family));
@@ -32,8 +34,7 @@ final class PinnedExtents {
     }
 
     byte @Nullable [] getPage(Extent extent) {
-        byte[] page = contents.isEmpty() ? null : contents.get(extent);
-        return page == null ? index.cache.get(extent) : page;
+        return contents.isEmpty() ? index.cache.get(extent) : contents.computeIfAbsent(extent, index.cache::get);
     }
 
     void startLoad(Section section, List<Extent> extents, CachePartition partition) {

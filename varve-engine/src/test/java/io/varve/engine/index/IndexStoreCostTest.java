@@ -1,5 +1,8 @@
 package io.varve.engine.index;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import static io.varve.engine.index.IndexFixture.countEntries;
 import static io.varve.engine.index.IndexFixture.encodeLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,6 +85,27 @@ class IndexStoreCostTest {
             return true;
         });
         assertThat(fixture.environment.nanoTime() - startNanos).isEqualTo(2 * FaultInjectingStore.LATENCY_NANOS);
+    }
+
+    @Test
+    void frequentFlushesDoNotStarveSequentialReads() {
+        IndexFixture uncached = new IndexFixture(1, OPTIONS, 1024);
+        Runnable flush = () -> {
+            LongStream.range(0, 1000).forEach(number -> uncached.put(Family.BLOCKS, encodeLong(number), VALUE));
+            uncached.writer.freezeMemoryTable();
+            uncached.environment.await(uncached.writer.flushFrozenTable());
+        };
+        flush.run();
+
+        CompletableFuture<Integer> read = uncached.index.read(view -> IntStream.range(0, 10)
+                .map(index -> countEntries(view.scan(Family.BLOCKS, encodeLong(100L * index), encodeLong(100L * index + 1))))
+                .sum());
+        for (int flushCount = 0; flushCount < 20 && !read.isDone(); flushCount++) {
+            uncached.environment.runFor(Duration.ofNanos(4 * FaultInjectingStore.LATENCY_NANOS));
+            flush.run();
+        }
+
+        assertThat(read).isCompletedWithValue(10);
     }
 
     @Test
