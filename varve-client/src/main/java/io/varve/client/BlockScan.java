@@ -14,13 +14,13 @@ final class BlockScan extends AbstractIterator<Block> {
     private static final int MIN_WINDOW_BLOCKS = 256;
 
     private static final int WINDOW_GROWTH_PER_BLOCK = 16;
-    private static final int MAX_WINDOW_BLOCKS = 4096;
+    private static final int MAX_WINDOW_BLOCKS = 8192;
 
-    /** A scan of 1 GB/s then continues while one store read takes a quarter of a second. */
-    private static final long MAX_WINDOW_BYTES = 256 << 20;
+    /** A scan of 1 GB/s then continues while one store read takes half a second. */
+    private static final long MAX_WINDOW_BYTES = 512 << 20;
 
     /** The blocks at the front of the window are decompressed in parallel, into this fraction of its size. */
-    private static final int DECOMPRESSED_SIZE_DIVISOR = 4;
+    private static final int DECOMPRESSED_SIZE_DIVISOR = 8;
 
     private record PendingRead(BlockInfo block, Call<Block> call) {}
 

@@ -2,6 +2,7 @@ package io.varve.engine.block;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.log.ShardLayout;
+import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.StoreClient;
@@ -13,6 +14,7 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.UploadedObject;
+import io.varve.storage.ByteRange;
 import io.varve.storage.StorageException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,9 +32,11 @@ public final class BlockStore {
     private static final int MAX_BLOCKS_PER_OBJECT = 1000;
 
     private final StoreClient store;
+    private final RangeCoalescer coalescer;
 
     public BlockStore(StoreClient store) {
         this.store = store;
+        this.coalescer = new RangeCoalescer(store.getEventLoop(), this::readRange);
     }
 
     /**
@@ -64,12 +68,29 @@ public final class BlockStore {
 
     /** Reads and verifies the stored bytes of a block. */
     public CompletableFuture<ByteString> readBlock(int shard, BlockLocation location) {
-        return store.readRange(
-                ShardLayout.getShardPrefix(shard) + location.getObject(),
-                location.getOffset(),
-                location.getSize(),
-                location.getChecksum(),
-                Urgency.FOREGROUND);
+        return coalescer.readBlock(ShardLayout.getShardPrefix(shard) + location.getObject(), location);
+    }
+
+    private CompletableFuture<List<ByteString>> readRange(String key, List<BlockLocation> locations) {
+        long offset = locations.get(0).getOffset();
+        long endOffset = RangeCoalescer.getEndOffset(locations.get(locations.size() - 1));
+        ByteRange range = new ByteRange.Slice(offset, (int) (endOffset - offset));
+        return store.readObject(key, range, Urgency.FOREGROUND, object -> splitRange(key, object.bytes(), locations))
+                .thenApply(blocks -> blocks.orElseThrow(() -> new MissingObjectException(key)));
+    }
+
+    private static List<ByteString> splitRange(String key, ByteBuffer range, List<BlockLocation> locations) {
+        List<ByteString> blocks = new ArrayList<>();
+        for (BlockLocation location : locations) {
+            int start = (int) Math.min(
+                    range.remaining(), location.getOffset() - locations.get(0).getOffset());
+            ByteBuffer bytes =
+                    range.slice(range.position() + start, Math.min(location.getSize(), range.remaining() - start));
+            ByteString block = ObjectFormat.verifyRange(key, bytes, location.getSize(), location.getChecksum());
+            // A cached slice would retain the whole range.
+            blocks.add(locations.size() == 1 ? block : ByteString.copyFrom(bytes));
+        }
+        return blocks;
     }
 
     /** Small blocks share an object to save store writes. Large ones upload in parallel. */

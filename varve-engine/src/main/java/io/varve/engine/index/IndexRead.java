@@ -155,7 +155,8 @@ final class IndexRead<T> implements IndexView {
     private Cursor openCursor(Family family, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
         checkRunning();
         if (attemptReads != null) {
-            attemptReads.add(() -> newCursor(family, fromInclusive, toExclusive, versionBound).next());
+            attemptReads.add(() ->
+                    newCursor(family, fromInclusive, toExclusive, versionBound).next());
         }
         return newCursor(family, fromInclusive, toExclusive, versionBound);
     }

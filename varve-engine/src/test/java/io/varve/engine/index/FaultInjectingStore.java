@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A memory store in virtual time that counts requests and injects faults. */
-final class FaultInjectingStore implements ObjectStore {
+public final class FaultInjectingStore implements ObjectStore {
     /** Below the minimum hedge delay, so that request counts are exact. */
     static final long LATENCY_NANOS = 1_000_000;
 
@@ -28,7 +28,7 @@ final class FaultInjectingStore implements ObjectStore {
     double faultProbability;
     long jitterNanos;
     boolean failsReads;
-    long readCount;
+    public long readCount;
     long readBytes;
     long writeCount;
     long writtenBytes;
@@ -36,7 +36,7 @@ final class FaultInjectingStore implements ObjectStore {
 
     private final VirtualEnvironment environment;
 
-    FaultInjectingStore(VirtualEnvironment environment) {
+    public FaultInjectingStore(VirtualEnvironment environment) {
         this.environment = environment;
     }
 

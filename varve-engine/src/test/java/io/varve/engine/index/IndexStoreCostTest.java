@@ -1,15 +1,15 @@
 package io.varve.engine.index;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.stream.IntStream;
 import static io.varve.engine.index.IndexFixture.countEntries;
 import static io.varve.engine.index.IndexFixture.encodeLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -98,7 +98,8 @@ class IndexStoreCostTest {
         flush.run();
 
         CompletableFuture<Integer> read = uncached.index.read(view -> IntStream.range(0, 10)
-                .map(index -> countEntries(view.scan(Family.BLOCKS, encodeLong(100L * index), encodeLong(100L * index + 1))))
+                .map(index ->
+                        countEntries(view.scan(Family.BLOCKS, encodeLong(100L * index), encodeLong(100L * index + 1))))
                 .sum());
         for (int flushCount = 0; flushCount < 20 && !read.isDone(); flushCount++) {
             uncached.environment.runFor(Duration.ofNanos(4 * FaultInjectingStore.LATENCY_NANOS));
