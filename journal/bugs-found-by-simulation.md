@@ -82,3 +82,15 @@ The cache explanation was tested later. The budget explanation is still unconfir
 
 So these commits were slow, mostly from cache misses, and not blocked. The check and the settings are unchanged. A fourth run
 of 100,000 seeds passed, but only after a new workload action had changed every history.
+
+Adding staged rewrites to the workload reproduced the timeout at seed 5. Logging the cause of each cache miss found two
+real weaknesses, and neither was the commit's own:
+
+| Weakness | Evidence | Fix |
+|---|---|---|
+| A flush or merge between two attempts of an index read sent it back to its first key, from where it again loaded one page a round trip | With a flush every 6 round trips, a reader of 10 ranges had not finished after 20 flushes | A retry loads the remaining reads of its furthest attempt in parallel |
+| A sweep looked up one listed object a round trip | Up to 36 attempts for one page of a listing | It prefetches all of them |
+
+The commit itself was waiting behind other stepped commits of its database, each of which reloaded its pages at every step.
+Keeping those pages pinned between steps would help only a cache that is smaller than one decision, so it was not built. With
+every setting at its worst (16 KiB cache, 128-byte pages, 1.5 s timeout, 4 calls a worker), 2 of 400 seeds still timed out after the first fix.

@@ -29,7 +29,7 @@ public abstract class ReadCommand extends Subcommand {
             return;
         }
         try (ObjectStore store = ObjectStores.open(storeUri);
-                StoreReader reader = StoreReader.open(store);
+                StoreReader reader = StoreReader.open(store, cluster.getTimeout());
                 VarveClient client = cluster.newClientBuilder().handler(reader).build()) {
             runRead(client);
         }

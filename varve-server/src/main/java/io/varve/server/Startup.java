@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.storage.StorageException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeoutException;
 final class Startup {
     private static final int MAX_THREAD_COUNT = 16;
 
-    private static final long TIMEOUT_SECONDS = 120;
+    static final Duration TIMEOUT = Duration.ofSeconds(120);
 
     private Startup() {}
 
@@ -22,15 +23,19 @@ final class Startup {
         return new SystemEnvironment(name, threadCount, threadCount);
     }
 
-    /** Waits for a start-up step, and throws its own exception instead of a wrapper. */
     static <T> T awaitResult(CompletableFuture<T> step) {
+        return awaitResult(step, TIMEOUT);
+    }
+
+    /** Waits for a start-up step, and throws its own exception instead of a wrapper. */
+    static <T> T awaitResult(CompletableFuture<T> step, Duration timeout) {
         try {
-            return step.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+            return step.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
         } catch (CompletionException e) {
             Throwable cause = Futures.unwrapCause(e);
             if (cause instanceof TimeoutException) {
                 throw new StorageException(
-                        "The store did not complete start-up requests in " + TIMEOUT_SECONDS + " s", e);
+                        "The store did not complete start-up requests in " + timeout.toMillis() + " ms", e);
             }
             Throwables.throwIfUnchecked(cause);
             throw e;

@@ -20,6 +20,8 @@ import io.varve.protocol.v1.Response;
 import io.varve.server.routing.BlockReader;
 import io.varve.server.routing.ErrorResponses;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,9 +58,14 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
 
     /** Opens a reader, or throws {@link IllegalArgumentException} if no node has initialized {@code store}. */
     public static StoreReader open(ObjectStore store) {
+        return open(store, Startup.TIMEOUT);
+    }
+
+    /** Like {@link #open(ObjectStore)}, and throws {@link StorageException} unless the store answers within {@code timeout}. */
+    public static StoreReader open(ObjectStore store, Duration timeout) {
         SystemEnvironment environment = Startup.newEnvironment("varve-reader");
         try {
-            ClusterIdentity identity = Startup.awaitResult(ClusterIdentity.read(store, environment))
+            ClusterIdentity identity = Startup.awaitResult(ClusterIdentity.read(store, environment), timeout)
                     .orElseThrow(() -> new IllegalArgumentException(
                             "The store holds no Varve cluster: the object 'cluster' does not exist"));
             return new StoreReader(store, environment, identity);

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.reflect.Reflection;
 import io.varve.client.Database;
 import io.varve.client.VarveClient;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +59,16 @@ class NodeServerTest {
         assertThatThrownBy(() -> startServer(3))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessage("Shard count 3 was requested, but the store was initialized with 2 shards");
+    }
+
+    @Test
+    void readerTimesOutOnUnresponsiveStore() {
+        ObjectStore unresponsive =
+                Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> new CompletableFuture<>());
+
+        assertThatThrownBy(() -> StoreReader.open(unresponsive, Duration.ofMillis(50)))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("in 50 ms");
     }
 
     @Test
