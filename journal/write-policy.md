@@ -67,11 +67,5 @@ and the next grew more. Full segments now have a limit of 500, which admission r
 
 ## When overlapping writes get 409
 
-A same-key hedge then cannot win. The policy notices from the replies, sends one hedge in 64 as a probe, and
-cuts one segment per latency. That turns 261 ms into 211 ms at a third of the writes, but the p99 target is
-out of reach on such a store.
-
-Two keys a slot would restore independent attempts, and so the two-copy rows above. I did not build it. A seal
-would have to win both keys, a reader would have to read both to prove a gap, each inline block would be stored
-twice or have an ambiguous location, and R3, R4 and R6 would need a new argument. It is worth that only once a
-real store is measured to refuse overlaps for a write's whole duration.
+A same-key hedge then cannot win. The policy notices from the replies and sends only one in 64, as a probe. At first it also
+cut one segment per latency, which turned 261 ms into the 211 ms above. Now each copy gets [a key of its own](slot-keys.md).

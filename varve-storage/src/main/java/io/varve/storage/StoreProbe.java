@@ -13,7 +13,7 @@ public final class StoreProbe {
     private StoreProbe() {}
 
     /**
-     * Probes one random key under {@code keyPrefix} and deletes it, in four round trips. The future fails with {@link
+     * Probes one random key under {@code keyPrefix} and deletes it, in five round trips. The future fails with {@link
      * ConditionNotEnforcedException} if the store ignores a condition, and with {@link StorageException} if the probe
      * was inconclusive and may be retried.
      */
@@ -34,7 +34,9 @@ public final class StoreProbe {
 
     private static CompletableFuture<Void> verifyRefusals(ObjectStore store, String key, String staleToken) {
         CompletableFuture<WriteResult> put = store.putIfAbsent(key, createBody(2));
-        CompletableFuture<WriteResult> swap = store.compareAndSwap(key, staleToken, createBody(3));
+        // A store may answer every write that overlaps another with 409, which is inconclusive.
+        CompletableFuture<WriteResult> swap =
+                put.thenCompose(ignored -> store.compareAndSwap(key, staleToken, createBody(3)));
         return put.thenAcceptBoth(swap, (putResult, swapResult) -> {
             if (putResult instanceof WriteResult.Applied) {
                 throw new ConditionNotEnforcedException(

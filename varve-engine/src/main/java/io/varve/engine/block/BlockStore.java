@@ -2,7 +2,7 @@ package io.varve.engine.block;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.log.ShardLayout;
-import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.log.SlotCopies;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.StoreClient;
@@ -75,8 +75,8 @@ public final class BlockStore {
         long offset = locations.get(0).getOffset();
         long endOffset = RangeCoalescer.getEndOffset(locations.get(locations.size() - 1));
         ByteRange range = new ByteRange.Slice(offset, (int) (endOffset - offset));
-        return store.readObject(key, range, Urgency.FOREGROUND, object -> splitRange(key, object.bytes(), locations))
-                .thenApply(blocks -> blocks.orElseThrow(() -> new MissingObjectException(key)));
+        return SlotCopies.readRange(
+                store, key, range, Urgency.FOREGROUND, (copyKey, bytes) -> splitRange(copyKey, bytes, locations));
     }
 
     private static List<ByteString> splitRange(String key, ByteBuffer range, List<BlockLocation> locations) {

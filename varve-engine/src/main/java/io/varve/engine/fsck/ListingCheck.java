@@ -4,6 +4,7 @@ import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.log.ShardLayout;
+import io.varve.engine.reclaim.DuplicateFinder;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.MissingObjectException;
@@ -47,17 +48,20 @@ final class ListingCheck {
                 .map(entry -> scanner.getName(entry.key()))
                 .toList();
         Set<String> indexFiles = IndexWriter.getFiles(scanner.getRoot().manifest());
+        Set<String> duplicates = new DuplicateFinder(scanner.getKey("")).findDuplicates(page);
         view.prefetch(names.stream()
-                .<Runnable>map(name -> () -> classifyObject(view, name, indexFiles))
+                .<Runnable>map(name -> () -> classifyObject(view, name, indexFiles, duplicates))
                 .toList());
         return names.stream()
-                .map(name -> classifyObject(view, name, indexFiles))
+                .map(name -> classifyObject(view, name, indexFiles, duplicates))
                 .toList();
     }
 
-    private Status classifyObject(IndexView view, String name, Set<String> indexFiles) {
+    private Status classifyObject(IndexView view, String name, Set<String> indexFiles, Set<String> duplicates) {
         if (ShardLayout.parseSlot(name).isPresent()) {
-            return LogRetention.isGarbage(view, scanner.getRoot().checkpoint(), name) ? Status.GARBAGE : Status.NEEDED;
+            return LogRetention.isGarbage(view, scanner.getRoot().checkpoint(), name, duplicates.contains(name))
+                    ? Status.GARBAGE
+                    : Status.NEEDED;
         }
         if (ShardLayout.parseIndexEpoch(name).isPresent()) {
             return indexFiles.contains(name) ? Status.INDEX_FILE : Status.GARBAGE;

@@ -5,13 +5,16 @@ import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.log.SlotCopies;
 import io.varve.engine.manifest.Blocks;
 import io.varve.engine.manifest.PreparedCommits;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.Footer;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.Urgency;
 import io.varve.engine.transaction.Journals;
@@ -155,17 +158,16 @@ final class ReferenceCheck {
         String key = scanner.getKey(first.getObject());
         ByteRange range = new ByteRange.Slice(
                 first.getOffset(), Math.toIntExact(last.getOffset() + last.getSize() - first.getOffset()));
-        return store.readObject(
+        return SlotCopies.readRange(
+                        store,
                         key,
                         range,
                         Urgency.BACKGROUND,
-                        object -> references.stream()
-                                .map(reference ->
-                                        extractBlock(key, object.bytes(), first.getOffset(), reference.block()))
+                        (copyKey, bytes) -> references.stream()
+                                .map(reference -> extractBlock(copyKey, bytes, first.getOffset(), reference.block()))
                                 .toList())
                 .thenAcceptAsync(
-                        blocks -> blocks.orElseThrow(() -> new MissingObjectException(key))
-                                .forEach(block -> verifyContent(key, block)),
+                        blocks -> blocks.forEach(block -> verifyContent(key, block)),
                         store.getEnvironment().getBackgroundExecutor())
                 .whenCompleteAsync((ignored, error) -> {}, store.getEventLoop());
     }
@@ -225,13 +227,18 @@ final class ReferenceCheck {
     private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {
         String name = Keys.decodeName(entry.key().toByteArray(), 0);
         unreferencedBlockCount += BlockRegistry.countBlocks(entry.value());
+        CompletableFuture<Footer> read = SlotCopies.readAnyCopy(
+                scanner.getKey(name),
+                key -> store.readFooter(key, FOOTER_SUFFIX_BYTES, Urgency.BACKGROUND)
+                        .thenApply(stored -> stored.filter(footer -> footer.type() != ObjectType.SEAL)));
         return confirmDamage(
-                verifyFooter(scanner, name), view -> BlockRegistry.isRegistered(view, name), report::addDamage);
+                read.thenAccept(footer -> {}), view -> BlockRegistry.isRegistered(view, name), report::addDamage);
     }
 
     private CompletableFuture<Void> checkSeal(ShardScanner.Entry entry) {
-        return report.catchDamage(
-                verifyFooter(scanner, LogRetention.getSealName(entry.key().toByteArray(), entry.value())));
+        return runChecks(
+                LogRetention.getSealNames(entry.key().toByteArray(), entry.value()),
+                name -> report.catchDamage(verifyFooter(scanner, name)));
     }
 
     static CompletableFuture<Void> verifyFooter(ShardScanner scanner, String name) {

@@ -147,9 +147,9 @@ public final class LogReplica {
             return;
         }
         lastSegmentNanos = OptionalLong.of(log.store().getEnvironment().nanoTime());
-        appendSegment(new LogEntry.Segment(
-                LogPosition.fromMessage(update.getSegment().getPosition()),
-                update.getSegment().getRecords()));
+        LogPosition position = LogPosition.fromMessage(update.getSegment().getPosition());
+        appendSegment(LogEntry.Segment.decodeFooter(
+                position, log.getSlotKey(position), update.getSegment().getFooter()));
         if (!earlySegments.isEmpty() && !isGapRepairScheduled) {
             isGapRepairScheduled = true;
             long delayNanos = log.store()

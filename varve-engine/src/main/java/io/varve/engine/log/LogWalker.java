@@ -71,6 +71,7 @@ final class LogWalker {
         /** The slots below this offset are worth reading, because the probe before them found an entry. */
         private int readLimit;
 
+        private int lastEntryOffset;
         private boolean isCheckpointNear;
         private boolean hasEnded;
 
@@ -81,9 +82,13 @@ final class LogWalker {
         void sendProbes() {
             for (int index = 0; index < probeOffsets.length; index++) {
                 int nextOffset = probeOffsets[Math.min(index + 1, probeOffsets.length - 1)];
-                readSlot(probeOffsets[index]).thenAccept(entry -> {
-                    readLimit = Math.max(readLimit, entry.isPresent() ? nextOffset : 0);
-                    readAhead();
+                int offset = probeOffsets[index];
+                readSlot(offset).thenAccept(entry -> {
+                    if (entry.isPresent()) {
+                        lastEntryOffset = Math.max(lastEntryOffset, offset);
+                        readLimit = Math.max(readLimit, nextOffset);
+                        readAhead();
+                    }
                 });
             }
             awaitNextEntry();
@@ -105,7 +110,11 @@ final class LogWalker {
         }
 
         private CompletableFuture<Optional<LogEntry>> readSlot(int offset) {
-            return readsByOffset.computeIfAbsent(offset, ignored -> log.readEntry(first.advanceBy(offset)));
+            return readsByOffset.computeIfAbsent(
+                    offset,
+                    ignored -> offset < lastEntryOffset
+                            ? log.readExpectedSegment(first.advanceBy(offset))
+                            : log.readEntry(first.advanceBy(offset)));
         }
 
         private void awaitNextEntry() {

@@ -121,7 +121,7 @@ public final class LogWriter {
             return;
         }
         PendingSegment pending = open;
-        open = new PendingSegment(pending.position.advanceBy(1));
+        open = new PendingSegment(pending.position.getNext(pacer.getKeyCount()));
         pending.startNanos = environment.nanoTime();
         inFlight.add(pending);
         // Composing routes a failure to encode the segment to the listener too: a gap would stall the log forever.
@@ -135,7 +135,8 @@ public final class LogWriter {
     }
 
     private CompletableFuture<Void> writeSegment(PendingSegment pending) {
-        LogEntry.Segment segment = pending.toSegment(listener.finishSegment(pending.position, pending.blocks));
+        LogEntry.Segment segment =
+                pending.toSegment(listener.finishSegment(pending.position, pending.blocks), open.position.keyCount());
         Urgency urgency = pacer.recordCut(pending.records.size(), pending.getSize(), pending.startNanos);
         return log.writeSegment(segment, pending.blocks, urgency).thenAccept(isOwn -> {
             if (isOwn) {
@@ -200,11 +201,11 @@ public final class LogWriter {
             return recordBytes + blockBytes;
         }
 
-        LogEntry.Segment toSegment(ByteString lastRecords) {
+        LogEntry.Segment toSegment(ByteString lastRecords, int nextKeyCount) {
             ByteBuffer joined = ByteBuffer.allocate(recordBytes + lastRecords.size());
             records.forEach(part -> part.copyTo(joined));
             lastRecords.copyTo(joined);
-            return new LogEntry.Segment(position, UnsafeByteOperations.unsafeWrap(joined.array()));
+            return new LogEntry.Segment(position, UnsafeByteOperations.unsafeWrap(joined.array()), nextKeyCount);
         }
     }
 }

@@ -9,14 +9,14 @@ final class SegmentPacer {
     /** More segments would cost store writes for little latency, because each commit waits for all earlier ones. */
     private static final double SEGMENTS_PER_WRITE_LATENCY = 3.3;
 
-    /** Without hedges, every segment in flight is another chance to wait for a slow write. */
-    private static final double UNHEDGED_SEGMENTS_PER_WRITE_LATENCY = 1;
-
     /** Bounds the bill for pipelining on a fast store: 80 segments a second cost 32 shards at most 7,680 writes. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 80;
 
     /** Write latency grows with size, so a full segment is cut at once and written in parallel with the next. */
     private static final int FULL_SEGMENT_BYTES = 512 << 10;
+
+    /** Below this share of refused hedges, extra keys gain too little to pay for their deletions and slower takeovers. */
+    private static final double MULTI_KEY_CONFLICT_RATE = 0.25;
 
     private static final int MAX_IN_FLIGHT_SEGMENTS = 64;
 
@@ -55,12 +55,17 @@ final class SegmentPacer {
         if (inFlightCount == 0) {
             return 0;
         }
-        double segmentCount = hedgePolicy.acceptsOverlappingWrites()
-                ? SEGMENTS_PER_WRITE_LATENCY
-                : UNHEDGED_SEGMENTS_PER_WRITE_LATENCY;
+
         return lastCutNanos
-                + Math.max(MIN_INTERVAL_NANOS, (long) (hedgePolicy.getWriteLatencyNanos() / segmentCount))
+                + Math.max(MIN_INTERVAL_NANOS, (long) (hedgePolicy.getWriteLatencyNanos() / SEGMENTS_PER_WRITE_LATENCY))
                 - nowNanos;
+    }
+
+    /** Returns the number of keys for the next slot. Hedges need keys of their own if the store refuses overlapping writes. */
+    int getKeyCount() {
+        return policy != WritePolicy.HEDGED || hedgePolicy.getConflictRate() < MULTI_KEY_CONFLICT_RATE
+                ? 1
+                : ShardLayout.MAX_KEYS_PER_SLOT;
     }
 
     /** Records a cut and returns the urgency of the segment's write. */

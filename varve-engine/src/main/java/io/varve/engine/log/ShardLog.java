@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Reads and writes the root and the log slots of one shard. */
 public record ShardLog(StoreClient store, int shard, SuffixEstimator suffixEstimator) {
@@ -51,7 +52,17 @@ public record ShardLog(StoreClient store, int shard, SuffixEstimator suffixEstim
     private CompletableFuture<RootFooter> readRootFooter() {
         return store.readFooter(getRootKey(), ROOT_SUFFIX_BYTES, Urgency.FOREGROUND)
                 .thenApply(footer -> footer.orElseThrow(() -> new MissingObjectException(getRootKey())))
-                .thenApply(footer -> footer.parse(ObjectType.ROOT, RootFooter.parser()));
+                .thenApply(ShardLog::parseRootFooter);
+    }
+
+    private static RootFooter parseRootFooter(Footer footer) {
+        RootFooter message = footer.parse(
+                footer.type() == ObjectType.MULTI_KEY_ROOT ? footer.type() : ObjectType.ROOT, RootFooter.parser());
+        int extraKeyCount = message.getCheckpoint().getExtraKeyCount();
+        if (extraKeyCount < 0 || extraKeyCount >= ShardLayout.MAX_KEYS_PER_SLOT) {
+            throw new CorruptObjectException(footer.key(), "has the invalid extra key count " + extraKeyCount);
+        }
+        return message;
     }
 
     /** Creates the initial root unless a root exists. */
@@ -70,7 +81,7 @@ public record ShardLog(StoreClient store, int shard, SuffixEstimator suffixEstim
     public static ByteString encodeUpdate(LogEntry.Segment segment) {
         ReplicatedSegment.Builder message = ReplicatedSegment.newBuilder()
                 .setPosition(segment.position().toMessage())
-                .setRecords(segment.records());
+                .setFooter(segment.encodeFooter());
         return ReplicationUpdate.newBuilder().setSegment(message).build().toByteString();
     }
 
@@ -82,30 +93,51 @@ public record ShardLog(StoreClient store, int shard, SuffixEstimator suffixEstim
         return ReplicationUpdate.newBuilder().setRoot(message).build().toByteString();
     }
 
+    /** Reads all keys of a slot in one round trip. */
     CompletableFuture<Optional<LogEntry>> readEntry(LogPosition position) {
-        return store.readFooter(getSlotKey(position), suffixEstimator.getSuffixBytes(), Urgency.FOREGROUND)
+        return SlotResolver.resolveSlot(position, keyIndex -> readKey(position, keyIndex));
+    }
+
+    /** Reads a slot that probably holds a segment: its other keys only if the first does not hold one. */
+    CompletableFuture<Optional<LogEntry>> readExpectedSegment(LogPosition position) {
+        CompletableFuture<Optional<LogEntry>> first = readKey(position, 0);
+        return first.thenCompose(entry -> SlotResolver.isSegment(entry)
+                ? first
+                : SlotResolver.resolveSlot(position, keyIndex -> keyIndex == 0 ? first : readKey(position, keyIndex)));
+    }
+
+    CompletableFuture<Optional<LogEntry>> readKey(LogPosition position, int keyIndex) {
+        return store.readFooter(getCopyKey(position, keyIndex), suffixEstimator.getSuffixBytes(), Urgency.FOREGROUND)
                 .thenApply(stored -> stored.map(footer -> decodeEntry(position, footer)));
     }
 
-    /** Writes a segment. The result is false if another writer has the slot. */
+    /** Writes a segment to at least one key of its slot. The result is false if another writer has one of the keys. */
     CompletableFuture<Boolean> writeSegment(LogEntry.Segment segment, List<ByteString> blocks, Urgency urgency) {
-        return writeSlot(segment.position(), ObjectType.SEGMENT, blocks, segment.records(), urgency);
+        ObjectType type = segment.nextKeyCount() == 1 ? ObjectType.SEGMENT : ObjectType.MULTI_KEY_SEGMENT;
+        List<String> keys = IntStream.range(0, segment.position().keyCount())
+                .mapToObj(keyIndex -> getCopyKey(segment.position(), keyIndex))
+                .toList();
+        return store.createAnyObject(
+                        keys, key -> store.getFormat().encodeObject(key, type, blocks, segment.encodeFooter()), urgency)
+                .thenApply(Optional::isPresent);
     }
 
-    /** Writes a seal. The result is false if another writer has the slot. */
-    CompletableFuture<Boolean> writeSeal(LogEntry.Seal seal) {
-        return writeSlot(
-                seal.position(),
-                ObjectType.SEAL,
-                List.of(),
-                seal.nextEpoch().toMessage().toByteString(),
-                Urgency.CRITICAL_SPARSE);
+    /** Writes a seal to one key of its slot. The result is false if another writer has that key. */
+    CompletableFuture<Boolean> writeSeal(LogEntry.Seal seal, int keyIndex) {
+        String key = getCopyKey(seal.position(), keyIndex);
+        ByteBuffer object = store.getFormat()
+                .encodeObject(
+                        key,
+                        ObjectType.SEAL,
+                        List.of(),
+                        seal.nextEpoch().toMessage().toByteString());
+        return store.createObject(key, object, Urgency.CRITICAL_SPARSE).thenApply(Optional::isPresent);
     }
 
     Root decodeRoot(StoredObject object) {
         String key = getRootKey();
         Footer footer = store.getFormat().decodeFooter(key, object);
-        RootFooter message = footer.parse(ObjectType.ROOT, RootFooter.parser());
+        RootFooter message = parseRootFooter(footer);
         ByteBuffer bytes = object.bytes();
         ByteBuffer body = bytes.slice(bytes.position(), (int) Math.min(bytes.remaining(), footer.bodySize()));
         ByteString manifest = ObjectFormat.verifyRange(key, body, footer.bodySize(), message.getBodyChecksum());
@@ -133,20 +165,18 @@ public record ShardLog(StoreClient store, int shard, SuffixEstimator suffixEstim
                 .setRevision(root.revision())
                 .setBodyChecksum(ObjectFormat.computeChecksum(body))
                 .build();
-        return store.getFormat().encodeObject(getRootKey(), ObjectType.ROOT, List.of(body), footer.toByteString());
+        ObjectType type = root.checkpoint().keyCount() == 1 ? ObjectType.ROOT : ObjectType.MULTI_KEY_ROOT;
+        return store.getFormat().encodeObject(getRootKey(), type, List.of(body), footer.toByteString());
     }
 
-    private CompletableFuture<Boolean> writeSlot(
-            LogPosition position, ObjectType type, List<ByteString> body, ByteString footer, Urgency urgency) {
-        String key = getSlotKey(position);
-        return store.createObject(key, store.getFormat().encodeObject(key, type, body, footer), urgency)
-                .thenApply(Optional::isPresent);
+    private String getCopyKey(LogPosition position, int keyIndex) {
+        return ShardLayout.getCopyName(getSlotKey(position), keyIndex);
     }
 
     private LogEntry decodeEntry(LogPosition position, Footer footer) {
-        if (footer.type() == ObjectType.SEGMENT) {
+        if (footer.type() == ObjectType.SEGMENT || footer.type() == ObjectType.MULTI_KEY_SEGMENT) {
             suffixEstimator.recordFooter(footer);
-            return new LogEntry.Segment(position, footer.bytes());
+            return LogEntry.Segment.decodeFooter(position, footer.key(), footer.bytes());
         }
         EpochId nextEpoch = EpochId.fromMessage(footer.parse(ObjectType.SEAL, StoredEpoch.parser()));
         if (nextEpoch.number() != position.epoch().number() + 1) {

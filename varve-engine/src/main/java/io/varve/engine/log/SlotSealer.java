@@ -1,6 +1,5 @@
 package io.varve.engine.log;
 
-import io.varve.engine.store.StoreClient;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,8 +46,12 @@ final class SlotSealer {
             Walk walk, List<CompletableFuture<Optional<LogEntry>>> batch, int index) {
         return batch.get(index).thenCompose(entry -> {
             entry.ifPresent(walk.entries()::add);
-            if (!(entry.orElse(null) instanceof LogEntry.Segment)) {
+            if (!(entry.orElse(null) instanceof LogEntry.Segment segment)) {
                 return CompletableFuture.completedFuture(walk);
+            }
+            if (segment.nextKeyCount() != segment.position().keyCount()) {
+                // The rest of the batch has visited the wrong set of keys.
+                return sealBatch(walk, batch.size());
             }
             return index + 1 < batch.size()
                     ? consumeEntry(walk, batch, index + 1)
@@ -58,26 +61,31 @@ final class SlotSealer {
 
     /** Seals a slot unless it is taken, and returns what it holds. The result is empty only if it was trimmed. */
     private CompletableFuture<Optional<LogEntry>> sealSlot(LogPosition position) {
-        StoreClient store = log.store();
+
         // R7: a seal that turns out to be false must not name an epoch that comes into use.
         EpochId nextEpoch = new EpochId(
                 position.epoch().number() + 1,
-                store.getEnvironment().getRandom().nextLong());
+                log.store().getEnvironment().getRandom().nextLong());
         ownEpochs.add(nextEpoch);
         LogEntry.Seal seal = new LogEntry.Seal(position, nextEpoch);
-        CompletableFuture<Optional<LogEntry>> result = log.writeSeal(seal)
-                .thenCompose(isOwn ->
-                        isOwn ? CompletableFuture.completedFuture(Optional.of(seal)) : log.readEntry(position));
-
-        // Reads beside the write find the old leader's segments sooner than settling a lost write does.
-        readEarly(position, result);
-        store.getEventLoop().schedule(store.getHedgePolicy().getReadLatencyNanos(), () -> readEarly(position, result));
-        return result;
+        return SlotResolver.resolveSlot(position, keyIndex -> sealKey(seal, keyIndex));
     }
 
-    private void readEarly(LogPosition position, CompletableFuture<Optional<LogEntry>> result) {
-        if (!result.isDone()) {
-            log.readEntry(position).thenAccept(entry -> entry.ifPresent(ignored -> result.complete(entry)));
-        }
+    private CompletableFuture<Optional<LogEntry>> sealKey(LogEntry.Seal seal, int keyIndex) {
+        CompletableFuture<Optional<LogEntry>> result = log.writeSeal(seal, keyIndex)
+                .thenCompose(isOwn -> isOwn
+                        ? CompletableFuture.completedFuture(Optional.of(seal))
+                        : log.readKey(seal.position(), keyIndex));
+
+        // Reads beside the write find the old leader's segments sooner than settling a lost write does.
+        Runnable earlyRead = () -> {
+            if (!result.isDone()) {
+                log.readKey(seal.position(), keyIndex)
+                        .thenAccept(entry -> entry.ifPresent(ignored -> result.complete(entry)));
+            }
+        };
+        earlyRead.run();
+        log.store().getEventLoop().schedule(log.store().getHedgePolicy().getReadLatencyNanos(), earlyRead);
+        return result;
     }
 }

@@ -24,17 +24,21 @@ public final class LogRetention {
         SEALS.put(
                 batch,
                 Keys.encode(seal.epoch().toString()),
-                SealEntry.newBuilder().setSlot(seal.slot()).build());
+                SealEntry.newBuilder()
+                        .setSlot(seal.slot())
+                        .setExtraKeyCount(seal.keyCount() - 1)
+                        .build());
         // Pipelined segments and surplus seals can lie beyond the seal.
         for (LogPosition position : List.of(seal, seal.advanceBy(ShardLayout.SLOTS_PER_DIRECTORY))) {
             SweepSchedule.addSweep(batch, ShardLayout.getSlotDirectory(position), shardTimeMillis);
         }
     }
 
-    /** Returns the name of the seal that an entry of {@link Family#SEALS} records. */
-    public static String getSealName(byte[] key, ByteString value) {
-        return ShardLayout.getSlotName(new LogPosition(
-                EpochId.parse(Keys.decodeName(key, 0)), SEALS.parseValue(value).getSlot(), 0));
+    /** Returns the names of the seals that an entry of {@link Family#SEALS} records. */
+    public static List<String> getSealNames(byte[] key, ByteString value) {
+        SealEntry seal = SEALS.parseValue(value);
+        return ShardLayout.getCopyNames(new LogPosition(
+                EpochId.parse(Keys.decodeName(key, 0)), seal.getSlot(), 0, seal.getExtraKeyCount() + 1));
     }
 
     /** Queues the directory of {@code position} if that is its last slot. */
@@ -44,19 +48,24 @@ public final class LogRetention {
         }
     }
 
-    /** Returns whether no reader of {@code checkpoint} or a later one can need the slot that is stored as {@code name}. */
-    public static boolean isGarbage(IndexView view, LogPosition checkpoint, String name) {
+    /**
+     * Returns whether no reader of {@code checkpoint} or a later one can need the log key {@code name}.
+     *
+     * @param isDuplicate whether a {@link DuplicateFinder} has reported the name
+     */
+    public static boolean isGarbage(IndexView view, LogPosition checkpoint, String name, boolean isDuplicate) {
         ShardLayout.Slot slot = ShardLayout.parseSlot(name).orElse(null);
-        if (slot == null) {
-            return false;
-        }
+        return slot != null
+                && isBehindCheckpoint(view, checkpoint, slot)
+                && (isDuplicate || !BlockRegistry.isRegistered(view, slot.getName()));
+    }
+
+    /** Returns whether no walk needs {@code slot}, and it does not hold the recorded seal of its epoch. */
+    private static boolean isBehindCheckpoint(IndexView view, LogPosition checkpoint, ShardLayout.Slot slot) {
         if (slot.epoch().equals(checkpoint.epoch())) {
-            return slot.index() < checkpoint.slot() && !BlockRegistry.isRegistered(view, name);
+            return slot.index() < checkpoint.slot();
         }
         SealEntry seal = SEALS.get(view, Keys.encode(slot.epoch().toString()));
-        return slot.epoch().number() < checkpoint.epoch().number()
-                && seal != null
-                && seal.getSlot() != slot.index()
-                && !BlockRegistry.isRegistered(view, name);
+        return slot.epoch().number() < checkpoint.epoch().number() && seal != null && seal.getSlot() != slot.index();
     }
 }

@@ -11,9 +11,9 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
+import io.varve.engine.log.SlotCopies;
 import io.varve.engine.manifest.ReleaseQueue;
 import io.varve.engine.state.StateMachine;
-import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.Urgency;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
@@ -121,14 +121,13 @@ public final class Releaser {
     /** An unreadable object stays queued, and does not hold up the others. */
     private CompletableFuture<Optional<Source>> readSource(BlockObject object) {
         String key = ShardLayout.getShardPrefix(log.shard()) + object.name();
-        return log.store()
-                .readObject(
+        return SlotCopies.readRange(
+                        log.store(),
                         key,
                         new ByteRange.Slice(0, object.computeBodySize()),
                         Urgency.BACKGROUND,
-                        stored -> object.extractBlocks(key, UnsafeByteOperations.unsafeWrap(stored.bytes())))
-                .thenApply(blocks ->
-                        Optional.of(new Source(object, blocks.orElseThrow(() -> new MissingObjectException(key)))))
+                        (copyKey, body) -> object.extractBlocks(copyKey, UnsafeByteOperations.unsafeWrap(body)))
+                .thenApply(blocks -> Optional.of(new Source(object, blocks)))
                 .exceptionally(error -> {
                     LOGGER.warn(
                             "Repacking of '{}' will be retried: {}",

@@ -1,5 +1,6 @@
 package io.varve.engine.reclaim;
 
+import io.varve.engine.index.IndexView;
 import io.varve.engine.log.EpochId;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
@@ -7,13 +8,14 @@ import io.varve.engine.log.ShardLog;
 import io.varve.engine.state.StateMachine;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ListPage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Lists directories of a shard and deletes the objects that the leader's durable state proves to be garbage (R14). */
 public final class Sweeper {
@@ -75,27 +77,38 @@ public final class Sweeper {
     }
 
     private CompletableFuture<Void> sweepDirectory(String directory) {
-        // The judgement is a decision without records, so it is released only when the state that it read is durable.
-        return listNames(
-                directory,
-                names -> stateMachine
-                        .decide(decision -> names.stream()
-                                .filter(name -> LogRetention.isGarbage(
-                                                decision.getView(),
-                                                checkpoints.getRoot().checkpoint(),
-                                                name)
-                                        || UploadGenerations.isGarbage(decision.getView(), name))
-                                .toList())
-                        .thenCompose(this::deleteNames));
+        DuplicateFinder duplicateFinder = new DuplicateFinder(shardPrefix);
+        return store.listPages(shardPrefix + directory, page -> {
+            Set<String> duplicates = duplicateFinder.findDuplicates(page);
+            List<String> names = Stream.concat(getNames(page).stream(), duplicates.stream())
+                    .distinct()
+                    .toList();
+            // The judgement is a decision without records, so it waits until the state that it read is durable.
+            return stateMachine
+                    .decide(decision -> findGarbage(decision.getView(), names, duplicates))
+                    .thenCompose(this::deleteNames);
+        });
+    }
+
+    private List<String> findGarbage(IndexView view, List<String> names, Set<String> duplicates) {
+        view.prefetch(names.stream()
+                .<Runnable>map(name -> () -> isGarbage(view, name, duplicates))
+                .toList());
+        return names.stream().filter(name -> isGarbage(view, name, duplicates)).toList();
+    }
+
+    private boolean isGarbage(IndexView view, String name, Set<String> duplicates) {
+        return LogRetention.isGarbage(view, checkpoints.getRoot().checkpoint(), name, duplicates.contains(name))
+                || UploadGenerations.isGarbage(view, name);
     }
 
     private CompletableFuture<Void> sweepIndex() {
         Set<String> previouslyReplaced = replacedFiles;
         replacedFiles = new HashSet<>();
-        return listNames(ShardLayout.INDEX_DIRECTORY, names -> {
+        return store.listPages(shardPrefix + ShardLayout.INDEX_DIRECTORY, page -> {
             Set<String> neededFiles = checkpoints.getNeededFiles();
             List<String> garbage = new ArrayList<>();
-            for (String name : names) {
+            for (String name : getNames(page)) {
                 if (isOwnOrEarlierFile(name) && !neededFiles.contains(name)) {
                     (previouslyReplaced.contains(name) ? garbage : replacedFiles).add(name);
                 }
@@ -111,13 +124,10 @@ public final class Sweeper {
                 .isPresent();
     }
 
-    private CompletableFuture<Void> listNames(
-            String directory, Function<List<String>, CompletableFuture<Void>> consumer) {
-        return store.listPages(
-                shardPrefix + directory,
-                page -> consumer.apply(page.entries().stream()
-                        .map(entry -> entry.key().substring(shardPrefix.length()))
-                        .toList()));
+    private List<String> getNames(ListPage page) {
+        return page.entries().stream()
+                .map(entry -> entry.key().substring(shardPrefix.length()))
+                .toList();
     }
 
     private CompletableFuture<Void> deleteNames(List<String> names) {

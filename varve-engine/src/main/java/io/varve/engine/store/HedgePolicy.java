@@ -76,8 +76,13 @@ public final class HedgePolicy {
     }
 
     /** Returns whether the store runs overlapping writes to one key, without which a hedge cannot win. */
-    public boolean acceptsOverlappingWrites() {
+    private boolean acceptsOverlappingWrites() {
         return conflictRate < 0.5;
+    }
+
+    /** Returns the recent share of overlapping writes that the store refused for that reason. */
+    public double getConflictRate() {
+        return conflictRate;
     }
 
     /** Counts a segment, and returns {@code urgency} or a lower one whose copies fit the node's budgets. */
@@ -142,8 +147,8 @@ public final class HedgePolicy {
         return timeoutNanos << Math.min(Math.max(0, attemptCount - request.urgency().copyCount - 1), 3);
     }
 
-    synchronized boolean tryAcquireHedge(RequestClass request) {
-        boolean isFutile = request.isWrite() && !acceptsOverlappingWrites();
+    synchronized boolean tryAcquireHedge(boolean isOverlappingWrite) {
+        boolean isFutile = isOverlappingWrite && !acceptsOverlappingWrites();
         if (credit < 1 || (isFutile && ++futileHedgeCount % CONFLICT_PROBE_INTERVAL != 0)) {
             return false;
         }

@@ -91,7 +91,24 @@ public final class StoreClient implements AutoCloseable {
      * other bytes. The future fails only if this client is closed, and the write may then still be applied.
      */
     public CompletableFuture<Optional<String>> createObject(String key, ByteBuffer bytes, Urgency urgency) {
-        return new WriteOperation(this, key, null, bytes, urgency).start();
+        return createAnyObject(List.of(key), ignored -> bytes, urgency);
+    }
+
+    /**
+     * Like {@link #createObject}, but hedges go to further {@code keys}, for which {@code encoder} returns objects of equal
+     * size. The result is that of one key, and says nothing about the others.
+     */
+    public CompletableFuture<Optional<String>> createAnyObject(
+            List<String> keys, Function<String, ByteBuffer> encoder, Urgency urgency) {
+        ByteBuffer first = encoder.apply(keys.get(0));
+        return new WriteOperation(
+                        this,
+                        keys,
+                        null,
+                        key -> key.equals(keys.get(0)) ? first : encoder.apply(key),
+                        first.remaining(),
+                        urgency)
+                .start();
     }
 
     /**
@@ -99,7 +116,7 @@ public final class StoreClient implements AutoCloseable {
      * write was applied and then overwritten.
      */
     public CompletableFuture<Optional<String>> swapObject(String key, String token, ByteBuffer bytes, Urgency urgency) {
-        return new WriteOperation(this, key, token, bytes, urgency).start();
+        return new WriteOperation(this, List.of(key), token, ignored -> bytes, bytes.remaining(), urgency).start();
     }
 
     /** Lists {@code prefix}. Each page is passed to {@code consumer} after the future for the previous one completes. */

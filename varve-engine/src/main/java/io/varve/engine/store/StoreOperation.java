@@ -51,8 +51,9 @@ abstract class StoreOperation<T> {
                 .recordLatency(requestClass, client.getEnvironment().nanoTime() - startNanos);
     }
 
-    final boolean hasOverlappingAttempts() {
-        return attemptCount - failureCount > 1;
+    /** Returns whether one more attempt would write a key that has an unanswered write. */
+    boolean isNextAttemptOverlappingWrite() {
+        return false;
     }
 
     final boolean isDone() {
@@ -105,7 +106,7 @@ abstract class StoreOperation<T> {
 
     /** Starts one more attempt if the hedge budget allows it. */
     final boolean tryStartHedge() {
-        boolean isAllowed = client.getHedgePolicy().tryAcquireHedge(requestClass);
+        boolean isAllowed = client.getHedgePolicy().tryAcquireHedge(isNextAttemptOverlappingWrite());
         if (isAllowed) {
             startAttempt();
         }

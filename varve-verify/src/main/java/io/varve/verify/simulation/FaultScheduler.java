@@ -87,6 +87,12 @@ final class FaultScheduler {
 
     void start() {
         cluster.getProcesses().forEach(this::skewClock);
+        // Lasting conflicts make leaders use several keys a slot. The low rate makes them switch in both directions.
+        double conflictProbability = sampler.chooseValue(0.0, 0.0, 0.2, 1.0, 1.0);
+        storeFaults.addRule(
+                FaultKind.OVERLAP_CONFLICT,
+                () -> Duration.ZERO,
+                request -> request.isOverlapping() && sampler.drawBoolean(conflictProbability));
         scheduleNextFault();
     }
 

@@ -17,8 +17,8 @@ import io.varve.storage.StoredObject;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -100,20 +100,37 @@ final class StoreInvariants {
     private boolean isEpochOnChain(String prefix, RootFooter root) {
         StoredEpoch epoch = root.getCheckpoint().getEpoch();
         long slot = root.getCheckpoint().getSlot();
+        int keyCount = root.getCheckpoint().getExtraKeyCount() + 1;
         while (!epoch.equals(root.getEpoch())) {
-            String key = prefix
-                    + ShardLayout.getSlotName(
-                            new LogPosition(new EpochId(epoch.getNumber(), epoch.getSuffix()), slot++, 0));
-            Optional<Footer> footer = objects.get(key, ByteRange.all()).join().map(object -> decodeFooter(key, object));
-            if (footer.isEmpty()) {
-                return false;
-            }
-            if (footer.get().type() == ObjectType.SEAL) {
-                epoch = footer.get().parse(ObjectType.SEAL, StoredEpoch.parser());
+            List<Footer> footers = readSlot(
+                    prefix, new LogPosition(new EpochId(epoch.getNumber(), epoch.getSuffix()), slot++, 0, keyCount));
+            List<Footer> segments = footers.stream()
+                    .filter(footer -> footer.type() != ObjectType.SEAL)
+                    .toList();
+            if (!segments.isEmpty()) {
+                Footer segment = segments.get(0);
+                keyCount = segment.type() == ObjectType.MULTI_KEY_SEGMENT
+                        ? segment.bytes().byteAt(1)
+                        : 1;
+                trace.addCount("engine.partly_sealed_segments", segments.size() < footers.size() ? 1 : 0);
+            } else if (footers.size() == keyCount) {
+                trace.addCount("engine.multi_key_seals", keyCount > 1 ? 1 : 0);
+                epoch = footers.get(0).parse(ObjectType.SEAL, StoredEpoch.parser());
                 slot = 0;
+                keyCount = 1;
+            } else {
+                return false;
             }
         }
         return true;
+    }
+
+    private List<Footer> readSlot(String prefix, LogPosition position) {
+        return ShardLayout.getCopyNames(position).stream()
+                .map(name -> prefix + name)
+                .flatMap(key ->
+                        objects.get(key, ByteRange.all()).join().map(object -> decodeFooter(key, object)).stream())
+                .toList();
     }
 
     private static Footer decodeFooter(String key, StoredObject object) {
@@ -125,7 +142,7 @@ final class StoreInvariants {
         ByteString body = ByteString.copyFrom(object.bytes().duplicate(), (int) footer.bodySize());
         IndexManifest manifest = ObjectFormat.parseMessage(key, body, IndexManifest.parser());
         return new PublishedRoot(
-                footer.parse(ObjectType.ROOT, RootFooter.parser()),
+                footer.parse(footer.type(), RootFooter.parser()),
                 manifest.getRunsCount(),
                 IndexWriter.getFiles(manifest));
     }

@@ -43,6 +43,8 @@ final class SimulationTest {
                 "deleted.index",
                 "deleted.log",
                 "engine.checkpoints",
+                "engine.multi_key_seals",
+                "engine.partly_sealed_segments",
                 "engine.runs_merged_or_trimmed",
                 "engine.takeovers",
                 "failure.ledger_expired",
