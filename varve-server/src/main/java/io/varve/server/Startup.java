@@ -14,7 +14,7 @@ import java.util.concurrent.TimeoutException;
 final class Startup {
     private static final int MAX_THREAD_COUNT = 16;
 
-    static final Duration TIMEOUT = Duration.ofSeconds(120);
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private Startup() {}
 
