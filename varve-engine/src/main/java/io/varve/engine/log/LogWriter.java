@@ -138,6 +138,8 @@ public final class LogWriter {
         LogEntry.Segment segment =
                 pending.toSegment(listener.finishSegment(pending.position, pending.blocks), open.position.keyCount());
         Urgency urgency = pacer.recordCut(pending.records.size(), pending.getSize(), pending.startNanos);
+        // Each collection during the write would otherwise copy the decisions' buffers.
+        pending.records.clear();
         return log.writeSegment(segment, pending.blocks, urgency).thenAccept(isOwn -> {
             if (isOwn) {
                 pending.confirmed = segment;
