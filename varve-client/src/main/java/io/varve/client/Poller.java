@@ -29,6 +29,9 @@ final class Poller {
     /** Visiting this many tasks at every interval costs a tenth of a client's CPU time (journal/commit-cpu.md). */
     private static final int BUSY_TASK_COUNT = 1024;
 
+    /** Without this limit, scans of a backlog take the CPU time that would drain it. */
+    private static final long MIN_SCAN_INTERVAL_NANOS_PER_TASK = 2000;
+
     private static final long BUSY_SCAN_INTERVAL_NANOS = 5 * INTERVAL_NANOS;
     private static final long FREQUENT_SCAN_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final String CLOSED_REASON = "The client is closed";
@@ -65,7 +68,7 @@ final class Poller {
         }
     }
 
-    /** Polls at every interval for a second, even if there are many tasks, because some may need a re-send. */
+    /** Polls many tasks as often as possible for a second, because some may need a re-send. */
     void requestFrequentScans() {
         frequentScanEndNanos = getTimeNanos() + FREQUENT_SCAN_NANOS;
     }
@@ -86,6 +89,15 @@ final class Poller {
         }
     }
 
+    private long computeScanIntervalNanos(long nowNanos) {
+        if (remainingTaskCount < BUSY_TASK_COUNT) {
+            return 0;
+        }
+        return Math.max(
+                remainingTaskCount * MIN_SCAN_INTERVAL_NANOS_PER_TASK,
+                nowNanos < frequentScanEndNanos ? 0 : BUSY_SCAN_INTERVAL_NANOS);
+    }
+
     private void scanTasks(long nowNanos) {
         lastScanNanos = nowNanos;
         int[] remainingCount = {0};
@@ -101,9 +113,7 @@ final class Poller {
         long pollNanos = environment.nanoTime();
         long nowNanos = clockNanos.addAndGet(Math.min(pollNanos - previousPollNanos, MAX_STEP_NANOS));
         try {
-            if (remainingTaskCount < BUSY_TASK_COUNT
-                    || nowNanos < frequentScanEndNanos
-                    || nowNanos - lastScanNanos >= BUSY_SCAN_INTERVAL_NANOS) {
+            if (nowNanos - lastScanNanos >= computeScanIntervalNanos(nowNanos)) {
                 scanTasks(nowNanos);
             }
         } finally {

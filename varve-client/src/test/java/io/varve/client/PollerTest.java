@@ -29,6 +29,14 @@ class PollerTest {
         assertThat(countPollsInOneSecond() / 2000).isBetween(19, 21);
     }
 
+    @Test
+    void backlogDoesNotRaiseThePollRate() {
+        addTasks(50_000);
+        poller.requestFrequentScans();
+
+        assertThat(countPollsInOneSecond()).isBetween(450_000, 550_000);
+    }
+
     private int countPollsInOneSecond() {
         pollCount = 0;
         environment.runFor(Duration.ofSeconds(1));
