@@ -5,9 +5,16 @@ import io.varve.protocol.v1.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory of a shard's unanswered requests, and shares it between databases. */
 final class Admission {
+    /** The memory of one request. {@code database} is null if it counts only toward the totals. */
+    record Reservation(@Nullable String database, long byteCount) {}
+
+    /** A shard that holds less than this share of the free memory saves the lookups by database name. */
+    private static final double MAX_UNATTRIBUTED_SHARE = 1.0 / 16;
+
     private static final long CAPACITY_BYTES = 128 << 20;
     private static final long RESERVED_BYTES = 8 << 20;
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
@@ -24,27 +31,39 @@ final class Admission {
         this.freeNodeBytes = freeNodeBytes;
     }
 
-    /** Admits a request while its database holds less than is free, so that a flood leaves room for other databases. */
-    boolean tryAcquire(Request request) {
+    /**
+     * Admits a request while its database holds less than is free, so that a flood leaves room for other databases.
+     * Returns null otherwise.
+     */
+    @Nullable
+    Reservation tryAcquire(Request request) {
         long freeBytes = Math.min(CAPACITY_BYTES - totalBytes, freeNodeBytes.get() / HEAP_COPY_COUNT);
-        long thresholdBytes = Requests.hasReservedCapacity(request)
+        long byteCount = getCost(request);
+        boolean isAttributed = totalBytes + byteCount > MAX_UNATTRIBUTED_SHARE * freeBytes;
+        if (isAttributed && getThresholdBytes(request) >= freeBytes) {
+            return null;
+        }
+        Reservation reservation = new Reservation(isAttributed ? request.getDatabase() : null, byteCount);
+        addBytes(reservation.database(), byteCount);
+        return reservation;
+    }
+
+    void release(Reservation reservation) {
+        addBytes(reservation.database(), -reservation.byteCount());
+    }
+
+    private long getThresholdBytes(Request request) {
+        return Requests.hasReservedCapacity(request)
                 ? -RESERVED_BYTES
                 : bytesByDatabase.getOrDefault(request.getDatabase(), 0L);
-        if (thresholdBytes >= freeBytes) {
-            return false;
-        }
-        addBytes(request.getDatabase(), getCost(request));
-        return true;
     }
 
-    void release(Request request) {
-        addBytes(request.getDatabase(), -getCost(request));
-    }
-
-    private void addBytes(String database, long byteCount) {
+    private void addBytes(@Nullable String database, long byteCount) {
         totalBytes += byteCount;
         freeNodeBytes.addAndGet(-HEAP_COPY_COUNT * byteCount);
-        bytesByDatabase.merge(database, byteCount, (held, added) -> held + added == 0 ? null : held + added);
+        if (database != null) {
+            bytesByDatabase.merge(database, byteCount, (held, added) -> held + added == 0 ? null : held + added);
+        }
     }
 
     static long getCost(Request request) {

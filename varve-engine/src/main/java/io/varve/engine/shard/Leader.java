@@ -63,8 +63,11 @@ final class Leader {
                 || !fairShare.tryInline(request.getDatabase(), blockBytes)) {
             reply.complete(Failures.newResponse(
                     FailureCode.UPLOAD_REQUIRED, blockBytes + " block bytes exceed the inline budget"));
-        } else if ((isMutation && !Requests.hasReservedCapacity(request) && exceedsBacklog(request))
-                || !admission.tryAcquire(request)) {
+            return;
+        }
+        boolean isBacklogged = isMutation && !Requests.hasReservedCapacity(request) && exceedsBacklog(request);
+        Admission.Reservation reservation = isBacklogged ? null : admission.tryAcquire(request);
+        if (reservation == null) {
             Failure.Builder failure = Failures.newFailure(
                     FailureCode.OVERLOADED, "Shard " + epoch.getLog().shard() + " is overloaded");
             reply.complete(Failures.newResponse(failure.setRetryDelayMs(OVERLOAD_RETRY_DELAY_MILLIS)));
@@ -73,7 +76,7 @@ final class Leader {
                     ? scheduleMutation(request)
                     : epoch.readState(view -> evaluateRequest(view, request, false));
             result.whenComplete((response, error) -> {
-                admission.release(request);
+                admission.release(reservation);
                 if (error == null) {
                     reply.complete(response);
                 } else {
