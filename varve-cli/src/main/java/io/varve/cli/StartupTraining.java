@@ -40,6 +40,10 @@ public final class StartupTraining {
         Path jsonFile = Files.writeString(directory.resolve("rows.json"), "[{\"time\": \"2027-01-08 12:00:00\"}]");
         runCommand(endpoints, "import", "training", "rows", csvFile.toString(), jsonFile.toString());
         runCommand(endpoints, "sql", "training", "FROM rows WHERE id > 0", "--output=json");
+        String parquetFile = directory.resolve("rows.parquet").toString();
+        runCommand(endpoints, "export", "training", "rows", "--file=" + parquetFile);
+        runCommand(endpoints, "import", "training", "rows", parquetFile);
+        runCommand(endpoints, "sql", "training", "SELECT count(*) FROM rows");
         runCommand(endpoints, "blocks", "training", "events");
         runCommand(endpoints, "history", "training");
         runCommand(endpoints, "resolve", "training", "--idempotency-key=job");

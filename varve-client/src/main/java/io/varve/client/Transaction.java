@@ -101,6 +101,11 @@ public final class Transaction implements AutoCloseable {
 
     /** Appends a block with opaque {@code metadata} that listings return, such as a row count. */
     public void stageBlock(String table, byte[] content, byte[] metadata) {
+        stageImmutableBlock(table, content.clone(), metadata);
+    }
+
+    /** Like {@link #stageBlock(String, byte[], byte[])}, but makes no copy. The caller must never change {@code content}. */
+    public void stageImmutableBlock(String table, byte[] content, byte[] metadata) {
         startStage(table, content, metadata).awaitResult();
     }
 
@@ -110,7 +115,7 @@ public final class Transaction implements AutoCloseable {
 
     /** Appends the block at once. Memory is bounded if the caller awaits the future before it stages the next. */
     public CompletableFuture<Void> stageBlockAsync(String table, byte[] content, byte[] metadata) {
-        return startStage(table, content, metadata).toFuture();
+        return startStage(table, content.clone(), metadata).toFuture();
     }
 
     /** Sends the buffered blocks as one batch, without waiting until they are durable. Full batches end by themselves. */
@@ -205,7 +210,7 @@ public final class Transaction implements AutoCloseable {
 
     private Call<Void> startStage(String table, byte[] content, byte[] metadata) {
         BatchBuilder.RawBlock block =
-                new BatchBuilder.RawBlock(requireNonNull(table), content.clone(), ByteString.copyFrom(metadata));
+                new BatchBuilder.RawBlock(requireNonNull(table), content, ByteString.copyFrom(metadata));
         StagingPipeline current;
         synchronized (this) {
             current = getOpenPipeline();

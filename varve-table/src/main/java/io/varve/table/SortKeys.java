@@ -1,5 +1,6 @@
 package io.varve.table;
 
+import io.varve.protocol.BufferPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -117,8 +118,8 @@ final class SortKeys {
         int rowCount = vector.getValueCount();
         int[] offsets = new int[rowCount + 1];
         BlockBuilder.viewOffsets(vector, 0, offsets.length).get(offsets);
-        byte[] data = new byte[offsets[rowCount]];
-        vector.getDataBuffer().getBytes(0, data);
+        byte[] data = BufferPool.acquireBuffer(offsets[rowCount]);
+        vector.getDataBuffer().getBytes(0, data, 0, offsets[rowCount]);
         byte[] minimum = {(byte) 0xff};
         byte[] maximum = {};
         for (int row = 0; row < rowCount; row++) {
@@ -131,6 +132,7 @@ final class SortKeys {
                 maximum = Arrays.copyOfRange(data, start, end);
             }
         }
+        BufferPool.releaseBuffer(data);
         return List.of(minimum, maximum);
     }
 

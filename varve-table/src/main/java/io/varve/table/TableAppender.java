@@ -160,9 +160,9 @@ public final class TableAppender implements AutoCloseable {
                     idempotencyKey == null
                             ? TransactionOptions.DEFAULT
                             : TransactionOptions.DEFAULT.withIdempotencyKey(idempotencyKey));
-            transaction.stageBlock(table, onlyBlock.content, onlyBlock.metadata);
+            transaction.stageImmutableBlock(table, onlyBlock.content, onlyBlock.metadata);
             onlyBlock = null;
         }
-        transaction.stageBlock(table, block.content, block.metadata);
+        transaction.stageImmutableBlock(table, block.content, block.metadata);
     }
 }

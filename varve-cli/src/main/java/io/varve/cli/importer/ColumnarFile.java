@@ -1,5 +1,7 @@
 package io.varve.cli.importer;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.cli.sql.FileFormat;
@@ -49,7 +51,7 @@ final class ColumnarFile implements SourceFile {
                 || columns.stream().anyMatch(column -> column.name().equalsIgnoreCase(ROW_INDEX))) {
             return List.of();
         }
-        Partition file = Partition.measureRelation(session, openRelation(), typedColumns);
+        Partition file = measureParquet();
         String rowGroups =
                 "SELECT any_value(row_group_num_rows) FROM parquet_metadata(%s) GROUP BY row_group_id ORDER BY row_group_id";
         return session.query(rowGroups.formatted(SqlText.quoteInputPath(path)), result -> {
@@ -89,5 +91,19 @@ final class ColumnarFile implements SourceFile {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Reads only the columns whose size the footer does not give, such as those with a dictionary. */
+    private Partition measureParquet() {
+        String plainColumns = "SELECT path_in_schema, sum(total_uncompressed_size)::BIGINT FROM parquet_metadata(%s) "
+                + "GROUP BY 1 HAVING bool_and(encodings IN ('PLAIN', 'PLAIN, RLE', 'RLE, PLAIN'))";
+        Map<String, Long> sizes = new HashMap<>();
+        session.query(plainColumns.formatted(SqlText.quoteInputPath(path)), result -> {
+            while (result.next()) {
+                sizes.put(result.getString(1), result.getLong(2));
+            }
+            return true;
+        });
+        return Partition.measureRelation(session, openRelation(), typedColumns, sizes);
     }
 }

@@ -1,5 +1,7 @@
 package io.varve.cli.importer;
 
+import java.util.Map;
+import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.cli.sql.SqlSession;
@@ -20,8 +22,8 @@ record Partition(String relation, long rowCount, long sizeBytes) {
     static final long TARGET_BYTES = 8 << 20;
 
     /** Counts and measures the rows of {@code relation}, which has {@code columns}. */
-    static Partition measureRelation(SqlSession session, String relation, List<Column> columns) {
-        List<String> sizes = columns.stream().map(Partition::formatSize).toList();
+    static Partition measureRelation(SqlSession session, String relation, List<Column> columns, Map<String, Long> knownSizes) {
+        List<String> sizes = columns.stream().map(column -> formatSize(column, knownSizes)).toList();
         return session.query("SELECT count(*), list_sum(%s)::BIGINT FROM %s".formatted(sizes, relation), result -> {
             checkState(result.next(), "The aggregate returned no row");
             return new Partition(relation, result.getLong(1), result.getLong(2));
@@ -40,13 +42,13 @@ record Partition(String relation, long rowCount, long sizeBytes) {
         return 1 + sizeBytes / Math.max(1, rowCount);
     }
 
-    private static String formatSize(Column column) {
-        String name = SqlText.quoteName(column.name());
-        if (column.type().getArrowType() instanceof ArrowType.Utf8) {
-            return "4 * count(*) + coalesce(sum(strlen(" + name + "::VARCHAR)), 0)";
+    private static String formatSize(Column column, Map<String, Long> knownSizes) {
+        boolean isBlob = column.type().equals(ColumnType.BLOB);
+        if (isBlob || column.type().getArrowType() instanceof ArrowType.Utf8) {
+            String name = SqlText.quoteName(column.name());
+            String length = isBlob ? "octet_length(" + name + ")" : "strlen(" + name + "::VARCHAR)";
+            return Objects.toString(knownSizes.get(column.name()), "4 * count(*) + coalesce(sum(" + length + "), 0)");
         }
-        return column.type().equals(ColumnType.BLOB)
-                ? "4 * count(*) + coalesce(sum(octet_length(" + name + ")), 0)"
-                : "8 * count(*)";
+        return "8 * count(*)";
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.cli.importer;
 
+import java.util.Map;
 import io.varve.cli.sql.SqlSession;
 import io.varve.cli.sql.SqlText;
 import io.varve.table.Column;
@@ -29,7 +30,9 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
     void readRows(SourceFile source, List<String> values, DoubleConsumer progress) {
         List<Partition> partitions = source.listPartitions();
         if (!partitions.isEmpty() && partitions.stream().allMatch(part -> part.sizeBytes() <= MAX_PARTITION_BYTES)) {
-            readPartitions(partitions, values, progress);
+            // Each query then runs on its caller's thread, which would otherwise spin while a worker runs it.
+            session.execute("SET threads = 1");
+            try { readPartitions(partitions, values, progress); } finally { session.execute("SET threads = " + Importer.THREAD_COUNT); }
         } else {
             readThroughTable(source, values, progress);
         }
@@ -47,7 +50,7 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
                 "CREATE OR REPLACE TABLE result (%s) AS SELECT %s FROM %s"
                         .formatted(String.join(", ", names), String.join(", ", values), source.openRelation()),
                 fraction -> progress.accept(fraction / 2));
-        Partition table = Partition.measureRelation(session, "result", columns);
+        Partition table = Partition.measureRelation(session, "result", columns, Map.of());
         long rangeRowCount = Math.max(1, Partition.TARGET_BYTES / table.getRowBytes());
         List<Partition> ranges = new ArrayList<>();
         for (long start = 0; start < table.rowCount(); start += rangeRowCount) {
@@ -62,8 +65,6 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
                 .collect(Collectors.joining(", "));
         Queue<CompletableFuture<VectorSchemaRoot>> pending = new ArrayDeque<>();
         long pendingBytes = 0;
-        // Each query then runs on its caller's thread, which would otherwise spin while a worker of DuckDB runs it.
-        session.execute("SET threads = 1");
         try {
             for (int index = 0; index < partitions.size(); index++) {
                 while (pending.size() < Math.min(MAX_PENDING_COUNT, partitions.size() - index)
@@ -86,7 +87,6 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
             pending.forEach(rows -> rows.thenAccept(VectorSchemaRoot::close)
                     .handle((result, error) -> true)
                     .join());
-            session.execute("SET threads = " + Importer.THREAD_COUNT);
         }
     }
 }
