@@ -1,5 +1,9 @@
 package io.varve.cli;
 
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RequestBatch;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.ResponseBatch;
 import io.varve.cli.sql.SqlLibraries;
 import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.VarveGrpc;
@@ -19,10 +23,18 @@ final class LibraryLoader {
     /** Returns a future that must complete before the command {@code commandName} runs. */
     static CompletableFuture<Void> startLoading(String commandName) {
         CompletableFuture<Void> logging = CompletableFuture.runAsync(LoggerFactory::getILoggerFactory);
-        CompletableFuture<Void> messages = CompletableFuture.runAsync(VarveGrpc::getExchangeMethod);
-        if (SQL_COMMANDS.contains(commandName)) {
-            SqlLibraries.startLoading(logging);
-        }
-        return CompletableFuture.allOf(messages, logging.thenRunAsync(GrpcSettings::loadLibraries));
+        CompletableFuture<Void> messages = CompletableFuture.runAsync(LibraryLoader::loadMessages);
+        CompletableFuture<Void> sql = CompletableFuture.runAsync(() -> {
+            if (SQL_COMMANDS.contains(commandName)) {
+                SqlLibraries.startLoading(logging);
+            }
+        });
+        return CompletableFuture.allOf(messages, sql, logging.thenRunAsync(GrpcSettings::loadLibraries));
+    }
+
+    private static void loadMessages() {
+        var method = VarveGrpc.getExchangeMethod();
+        var unusedRequest = method.streamRequest(RequestBatch.newBuilder().addRequests(Request.newBuilder()).build());
+        var unusedResponse = method.streamResponse(ResponseBatch.newBuilder().addResponses(Response.newBuilder()).build());
     }
 }
