@@ -1,11 +1,11 @@
 package io.varve.cli;
 
+import io.varve.cli.sql.SqlLibraries;
+import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
-import io.varve.cli.sql.SqlLibraries;
-import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.VarveGrpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,9 @@ final class LibraryLoader {
 
     private static void loadMessages() {
         var method = VarveGrpc.getExchangeMethod();
-        var unusedRequest = method.streamRequest(RequestBatch.newBuilder().addRequests(Request.newBuilder()).build());
-        var unusedResponse = method.streamResponse(ResponseBatch.newBuilder().addResponses(Response.newBuilder()).build());
+        var unusedRequest = method.streamRequest(
+                RequestBatch.newBuilder().addRequests(Request.newBuilder()).build());
+        var unusedResponse = method.streamResponse(
+                ResponseBatch.newBuilder().addResponses(Response.newBuilder()).build());
     }
 }

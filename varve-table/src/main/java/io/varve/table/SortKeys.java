@@ -1,9 +1,9 @@
 package io.varve.table;
 
-import io.varve.protocol.BufferPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import io.varve.protocol.BufferPool;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -1,7 +1,5 @@
 package io.varve.cli.importer;
 
-import java.util.Map;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.cli.sql.SqlSession;
@@ -9,6 +7,8 @@ import io.varve.cli.sql.SqlText;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /**
@@ -22,8 +22,10 @@ record Partition(String relation, long rowCount, long sizeBytes) {
     static final long TARGET_BYTES = 8 << 20;
 
     /** Counts and measures the rows of {@code relation}, which has {@code columns}. */
-    static Partition measureRelation(SqlSession session, String relation, List<Column> columns, Map<String, Long> knownSizes) {
-        List<String> sizes = columns.stream().map(column -> formatSize(column, knownSizes)).toList();
+    static Partition measureRelation(
+            SqlSession session, String relation, List<Column> columns, Map<String, Long> knownSizes) {
+        List<String> sizes =
+                columns.stream().map(column -> formatSize(column, knownSizes)).toList();
         return session.query("SELECT count(*), list_sum(%s)::BIGINT FROM %s".formatted(sizes, relation), result -> {
             checkState(result.next(), "The aggregate returned no row");
             return new Partition(relation, result.getLong(1), result.getLong(2));

@@ -1,6 +1,5 @@
 package io.varve.cli.importer;
 
-import java.util.Map;
 import io.varve.cli.sql.SqlSession;
 import io.varve.cli.sql.SqlText;
 import io.varve.table.Column;
@@ -8,6 +7,7 @@ import io.varve.table.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,7 +32,11 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
         if (!partitions.isEmpty() && partitions.stream().allMatch(part -> part.sizeBytes() <= MAX_PARTITION_BYTES)) {
             // Each query then runs on its caller's thread, which would otherwise spin while a worker runs it.
             session.execute("SET threads = 1");
-            try { readPartitions(partitions, values, progress); } finally { session.execute("SET threads = " + Importer.THREAD_COUNT); }
+            try {
+                readPartitions(partitions, values, progress);
+            } finally {
+                session.execute("SET threads = " + Importer.THREAD_COUNT);
+            }
         } else {
             readThroughTable(source, values, progress);
         }
