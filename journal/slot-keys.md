@@ -66,6 +66,14 @@ takes effect first wins, however slow its reply is. On separate keys the first r
 With one key, refusing 10%, 20% and 35% of overlaps gave a `fleet` p99 of 65, 70 and 76 ms, hence the threshold.
 Reading back all keys instead of one in turn gave 37 / 56 ms for 0.38 reads a commit instead of 0.07. Two keys, read back that way, gave 41 / 65.
 
+Real processes on 32 cores, scaled blocks, three alternating runs each, as median (range):
+`bin/varve bench fleet --warmup 12s --duration 8s --store-overlap-conflicts`. One write's p99 was 99 to 108 ms. Every run verified its data.
+
+| Keys | p50, ms | p99, ms | Writes a commit | USD per million commits | Node cores |
+|---|---|---|---|---|---|
+| 1 | 71 (69-74) | 149 (143-178) | 0.022 | 0.16 | 7.5 |
+| **3** | **43 (43-47)** | **65 (65-76)** | 0.18 | 0.97 | 9.0 |
+
 ## Costs on a store that refuses overlaps
 
 Segments are stored three times until the first sweep after their checkpoint, about 20 s. A takeover has the same two sequential round
