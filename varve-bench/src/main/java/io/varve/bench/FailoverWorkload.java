@@ -25,7 +25,7 @@ final class FailoverWorkload extends Workload {
 
     @Override
     Duration getDefaultDuration() {
-        return Duration.ofSeconds(30);
+        return Duration.ofSeconds(45);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import com.google.common.collect.Iterators;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import java.util.Queue;
@@ -71,6 +72,11 @@ final class Poller {
     /** Polls many tasks as often as possible for a second, because some may need a re-send. */
     void requestFrequentScans() {
         frequentScanEndNanos = getTimeNanos() + FREQUENT_SCAN_NANOS;
+    }
+
+    /** Returns the number of tasks, or {@code limit} if there are more. */
+    int countTasks(int limit) {
+        return Iterators.advance(tasks.iterator(), limit);
     }
 
     boolean isClosed() {

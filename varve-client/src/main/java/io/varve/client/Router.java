@@ -30,6 +30,7 @@ final class Router {
     private static final int MAX_LEADER_ROUTED_BYTES = 1 << 20;
 
     static final long MIN_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int BUSY_TASK_COUNT = 6;
     private static final int REFRESHES_PER_ATTEMPT_AGE = 32;
     private static final int PROBES_PER_ATTEMPT_AGE = 6;
     private static final long STANDBY_PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -124,7 +125,9 @@ final class Router {
         NodeState source =
                 standby == null || standby.isSuspected() ? selectNextNode(standby, selection.leader()) : standby;
         source.detectSilence(0, poller.getTimeNanos());
-        probeNode(source, selection.shard(), intervalNanos);
+        // Thousands of workers may each be waiting with one request, and must not overload the standby together.
+        long minIntervalNanos = MIN_REFRESH_NANOS * BUSY_TASK_COUNT / Math.max(1, poller.countTasks(BUSY_TASK_COUNT));
+        probeNode(source, selection.shard(), Math.max(minIntervalNanos, intervalNanos));
     }
 
     /** Sends the probes that an attempt, unanswered since {@code sendNanos}, justifies. */

@@ -98,6 +98,17 @@ class FailoverTest {
     }
 
     @Test
+    void clientWithOneCallAsksRarelyForTheNewLeader() {
+        cluster.silentNodes.add(LEADER);
+        cluster.respond(COMMIT, newReceipt(1));
+        cluster.runAfter(600, cluster::promoteStandby);
+
+        environment.await(database.newCommit().addBlock("events", new byte[1]).commitAsync());
+
+        assertThat(cluster.getAttempts(GET_CLUSTER_STATUS)).hasSizeLessThan(10);
+    }
+
+    @Test
     void avoidsSilentLeaderUntilItRecovers() {
         cluster.respond(GET_SNAPSHOT, SNAPSHOT);
         cluster.silentNodes.add(LEADER);

@@ -77,8 +77,8 @@ public final class Node implements RequestHandler {
                 .setHttpAddress(runtime.httpAddress())
                 .setPid(runtime.pid())
                 .build();
-        coordinator =
-                new Coordinator(loop, runtime.dataTransport(), context, self, shardCount, options.failureTimeout());
+        coordinator = new Coordinator(
+                loop, runtime.dataTransport(), context, self, shardCount, options.failureTimeout(), runtime.warmUp());
         router = new RequestRouter(
                 coordinator.getRoutes(),
                 context,

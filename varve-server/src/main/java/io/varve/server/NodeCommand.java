@@ -145,7 +145,6 @@ public final class NodeCommand implements Callable<Integer> {
         }
         CountDownLatch stopped = new CountDownLatch(1);
         try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
-            WarmUp.exerciseCommitPath();
             NodeServer server = NodeServer.start(
                     store,
                     NodeAddresses.resolve(listen, httpListen, advertise),

@@ -118,7 +118,8 @@ public final class NodeServer implements AutoCloseable {
                 controlEnvironment.newEventLoop(),
                 address,
                 httpAddress,
-                ProcessHandle.current().pid());
+                ProcessHandle.current().pid(),
+                WarmUp::startOnce);
         Node openedNode = Startup.awaitResult(Node.open(runtime, options));
         node = openedNode;
         monitor.startSampling(openedNode);

@@ -1,32 +1,45 @@
 package io.varve.server;
 
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
+import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
-import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the commit path on a temporary store in memory. A node receives shards under full load as soon as it joins, and
- * their first commits would otherwise wait for class loading and the interpreter. See journal/failover.md.
+ * Runs the commit path on a temporary store in memory. The first commits of the busy shards that a new process receives
+ * would otherwise wait for class loading and the interpreter. See journal/failover.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    private static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
-    private static final int COMMITS_PER_ROUND = 50;
+    private static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final int ROUND_COUNT = 25;
+    private static final int COMMITS_PER_ROUND = 200;
+    private static final int DATABASE_COUNT = 20;
     private static final String NAME = "warm-up";
+
+    private static final Supplier<CompletableFuture<Void>> RUN = Suppliers.memoize(() ->
+            CompletableFuture.runAsync(WarmUp::exerciseCommitPath, task -> new Thread(task, "varve-warm-up").start()));
 
     private WarmUp() {}
 
-    static void exerciseCommitPath() {
+    static CompletableFuture<Void> startOnce() {
+        return RUN.get();
+    }
+
+    private static void exerciseCommitPath() {
         LOGGER.info("Warming up on a temporary store in memory");
         NodeOptions options = NodeOptions.builder()
                 .shardCount(1)
@@ -35,31 +48,40 @@ final class WarmUp {
         try (NodeServer node = NodeServer.start(
                         new MemoryObjectStore(), HostAndPort.fromParts("127.0.0.1", 0), null, options);
                 VarveClient client = VarveClient.connect(node.getAddress())) {
-            client.createDatabase(NAME);
+            IntStream.range(0, DATABASE_COUNT).forEach(index -> client.createDatabase(NAME + index));
             long startNanos = System.nanoTime();
-            for (int round = 0; System.nanoTime() - startNanos < DURATION_NANOS; round++) {
-                runRound(client.getDatabase(NAME), round);
+            int round = 0;
+            while (round < ROUND_COUNT && System.nanoTime() - startNanos < MAX_DURATION_NANOS) {
+                runRound(client, round++);
             }
-            LOGGER.info("Warm-up complete");
-        } catch (RuntimeException e) {
-            LOGGER.warn("Warm-up failed, so the first commits will be slower", e);
+            LOGGER.info("Warm-up complete after {} commits", round * COMMITS_PER_ROUND);
         }
     }
 
-    private static void runRound(Database database, int round) {
-        byte[] block = new byte[1024];
-        CommitResult first = Futures.collectResults(Stream.generate(
-                                () -> database.newCommit().addBlock(NAME, block).commitAsync())
-                        .limit(COMMITS_PER_ROUND)
+    private static void runRound(VarveClient client, int round) {
+        Futures.collectResults(IntStream.range(round * COMMITS_PER_ROUND, (round + 1) * COMMITS_PER_ROUND)
+                        .mapToObj(index -> sendCommit(client.getDatabase(NAME + index % DATABASE_COUNT), index))
                         .toList())
-                .join()
-                .get(0);
-        Snapshot snapshot = database.getSnapshot();
-        database.newCommit()
-                .addBlock(NAME, snapshot.readBlock(NAME, first.firstBlockId()))
-                .removeBlock(NAME, first.firstBlockId())
-                .expectVersion(snapshot.getVersion())
-                .idempotencyKey(Integer.toString(round))
-                .commit();
+                .join();
+    }
+
+    private static CompletableFuture<CommitResult> sendCommit(Database database, int index) {
+        byte[] block = new byte[1 + index % 4096];
+        ThreadLocalRandom.current().nextBytes(block);
+        CommitBuilder commit = database.newCommit().addBlock(NAME, block);
+        if (index % 4 == 0) {
+            commit.idempotencyKey(Integer.toString(index));
+        }
+        CompletableFuture<CommitResult> result = commit.commitAsync();
+        return index % 7 == 0 ? result.thenCompose(added -> replaceBlock(database, added.firstBlockId())) : result;
+    }
+
+    private static CompletableFuture<CommitResult> replaceBlock(Database database, long blockId) {
+        return database.getSnapshotAsync()
+                .thenCompose(snapshot -> snapshot.readBlockAsync(NAME, blockId))
+                .thenCompose(block -> database.newCommit()
+                        .addBlock(NAME, block)
+                        .removeBlock(NAME, blockId)
+                        .commitAsync());
     }
 }

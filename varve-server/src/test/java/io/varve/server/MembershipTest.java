@@ -154,6 +154,29 @@ class MembershipTest {
     }
 
     @Test
+    void growingNetworkDelayCausesNoTakeover() {
+        VirtualCluster cluster = VirtualCluster.startBalanced(seed, 4, SHARD_COUNT);
+        for (long maxDelayMillis : List.of(100L, 200L, 400L, 400L)) {
+            cluster.extraDelayNanos = from -> cluster.environment.getRandom().nextLong(maxDelayMillis * 1_000_000);
+            cluster.runSeconds(5);
+        }
+
+        assertThat(cluster.countTakeovers()).isEqualTo(SHARD_COUNT);
+    }
+
+    @Test
+    void healedMinorityTakesOnlyItsShare() {
+        VirtualCluster cluster = VirtualCluster.startBalanced(seed, 6, SHARD_COUNT);
+        for (int round = 1; round <= 4; round++) {
+            cluster.isolateNode(0);
+            cluster.environment.runFor(Duration.ofMillis(3000 + 110 * round));
+            cluster.healNetwork();
+            cluster.runSeconds(10);
+            assertThat(cluster.countTakeovers()).isEqualTo(SHARD_COUNT + round * 2L * SHARD_COUNT / 6);
+        }
+    }
+
+    @Test
     void brokenLinkBetweenTwoNodesCausesNoTakeover() {
         VirtualCluster cluster = VirtualCluster.startBalanced(seed, 3, SHARD_COUNT);
         long takeoverCount = cluster.countTakeovers();

@@ -56,7 +56,7 @@ class PartitionTest {
                 cluster,
                 cut,
                 IntStream.range(0, minorityCount).mapToObj(cluster::getProcess).toList());
-        load.runFor(Duration.ofSeconds(3));
+        load.runFor(Duration.ofSeconds(2));
         return load;
     }
 

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Nodes that share one store and one network, on one thread in virtual time. */
@@ -35,6 +36,9 @@ final class VirtualCluster {
     BiPredicate<String, String> dropsMessage = (from, to) -> false;
     /** Drops only requests, like a firewall that blocks connections in one direction. */
     BiPredicate<String, String> dropsRequest = (from, to) -> false;
+
+    /** The extra delay of a message, by sender. */
+    ToLongFunction<String> extraDelayNanos = from -> 0;
 
     long messageCount;
     long storeRequestCount;
@@ -58,7 +62,16 @@ final class VirtualCluster {
         VirtualProcess process = new VirtualProcess(this, "node" + index + ":7400");
         processes.put(process.address, process);
         Node.open(
-                        new NodeRuntime(process, process, process, process.address),
+                        new NodeRuntime(
+                                process,
+                                process,
+                                process,
+                                process,
+                                process,
+                                process.address,
+                                "",
+                                0,
+                                () -> process.warmUp),
                         NodeOptions.builder().shardCount(shardCount).build())
                 .thenAccept(node -> {
                     process.node = node;

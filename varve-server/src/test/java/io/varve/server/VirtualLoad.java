@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** Workers that commit to and read from one database in every shard, through the client library. */
 final class VirtualLoad {
     private static final int WORKER_COUNT = 3;
-    private static final Duration SHARD_INTERVAL = Duration.ofMillis(Integer.getInteger("varve.intervalMillis", 100));
+    private static final Duration SHARD_INTERVAL = Duration.ofMillis(50);
     private static final String TABLE = "events";
 
     private final VirtualCluster cluster;
@@ -45,7 +45,7 @@ final class VirtualLoad {
             databases.add(names.stream().map(client::getDatabase).toList());
             Collections.rotate(endpoints, 1);
         }
-        runFor(Duration.ofSeconds(2));
+        runFor(Duration.ofSeconds(1));
         commitMillis.clear();
         readMillis.clear();
     }

@@ -43,6 +43,7 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     double storeSlowdown = 1;
 
     boolean isStoreReachable = true;
+    CompletableFuture<Void> warmUp = CompletableFuture.completedFuture(null);
 
     private final VirtualCluster cluster;
     private final VirtualEnvironment environment;
@@ -127,7 +128,7 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
 
     private void transmitMessage(String from, String to, Runnable delivery) {
         if (!cluster.dropsMessage.test(from, to)) {
-            environment.schedule(NETWORK_DELAY_NANOS, delivery);
+            environment.schedule(NETWORK_DELAY_NANOS + cluster.extraDelayNanos.applyAsLong(from), delivery);
         }
     }
 

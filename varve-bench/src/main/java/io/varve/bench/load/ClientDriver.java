@@ -1,5 +1,7 @@
 package io.varve.bench.load;
 
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.report.Report;
@@ -55,19 +57,21 @@ public final class ClientDriver implements Driver {
     }
 
     public static void main(String[] arguments) throws IOException {
+        // Each client has its own connections. With its own threads too, 10,000 would exceed a machine's process ids.
+        Environment environment = new SystemEnvironment("varve-client", 1, Runtime.getRuntime().availableProcessors());
         Worker.runProcess((endpoints, spec) -> new ClientDriver(
-                Stream.generate(() -> connectClient(endpoints))
+                Stream.generate(() -> connectClient(endpoints, environment))
                         .limit(spec.clientsPerWorker())
                         .toList(),
                 spec));
     }
 
-    private static VarveClient connectClient(String endpoints) {
+    private static VarveClient connectClient(String endpoints, Environment environment) {
         // The callbacks only write a log record, so they need no thread of their own.
         VarveClient client = VarveClient.builder()
                 .endpoints(endpoints)
                 .credentials(Credentials.fromEnvironment())
-                .callbackExecutor(Runnable::run)
+                .environment(environment).callbackExecutor(Runnable::run)
                 .build();
         client.getClusterStatus();
         return client;

@@ -2,6 +2,7 @@ package io.varve.engine.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.index.Index;
@@ -13,6 +14,7 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -46,7 +48,7 @@ public final class LogReplica {
     private CompletableFuture<Void> firstRootRead = CompletableFuture.completedFuture(null);
     private boolean hasReadTail;
     private boolean isGapRepairScheduled;
-    private int pendingReadCount;
+    private long takenIndexCount;
     private OptionalLong lastSegmentNanos = OptionalLong.empty();
 
     public LogReplica(ShardLog log, IndexCache indexCache) {
@@ -104,21 +106,26 @@ public final class LogReplica {
 
     /** Reads a state that includes every segment that is durable now. */
     public <T> CompletableFuture<T> readLatest(Function<IndexView, T> reader) {
+        long initialTakenCount = takenIndexCount;
         return awaitFirstRoot().thenCompose(ignored -> {
             // This result may be outdated and is discarded. The read loads index pages while the log is walked.
             CompletableFuture.runAsync(
                     () -> getIndex().read(reader), log.store().getEventLoop());
-            return catchUp().thenCompose(caughtUp -> readState(reader));
+            return catchUp()
+                    .thenRun(() -> checkIndexNotTaken(initialTakenCount))
+                    .thenCompose(caughtUp -> readState(reader));
         });
     }
 
     /** Reads the state at {@link #getEnd}, or a later state if a checkpoint has replaced an index file. */
-    private <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
+    public <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
         long revision = getRoot().revision();
-        Index current = getIndex();
-        pendingReadCount++;
-        return current.read(reader)
-                .whenComplete((result, error) -> pendingReadCount--)
+        long initialTakenCount = takenIndexCount;
+        return getIndex()
+                .read(view -> {
+                    checkIndexNotTaken(initialTakenCount);
+                    return reader.apply(view);
+                })
                 .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
                         ? catchUp()
                                 .thenCompose(ignored -> getRoot().revision() > revision
@@ -127,15 +134,30 @@ public final class LogReplica {
                         : CompletableFuture.failedFuture(error));
     }
 
-    /** Returns the state at {@link #getEnd} for a leader to modify. */
+    /** Returns the state at {@link #getEnd} for a leader to modify. Reads in progress fail. */
     public Index takeIndex() {
-        if (pendingReadCount > 0) {
-            // A read that waits for a page would resume on the leader's records before they are durable (R3).
-            index = null;
-        }
+        takenIndexCount++;
         Index taken = getIndex();
         index = null;
         return taken;
+    }
+
+    /** The taken index has records that are not durable (R3), and building another would delay the new leader. */
+    private void checkIndexNotTaken(long initialTakenCount) {
+        if (takenIndexCount != initialTakenCount) {
+            throw new LeadershipLostException("The leader of shard " + log.shard() + " changed during the read");
+        }
+    }
+
+    /** Returns the updates that make another replica equal to this one. Any thread may iterate over them. */
+    public Iterator<ByteString> encodeUpdates() {
+        return Iterators.concat(
+                Iterators.singletonIterator(log.encodeUpdate(getRoot())),
+                Iterators.transform(
+                        List.copyOf(entries).iterator(),
+                        entry -> entry instanceof LogEntry.Seal seal
+                                ? ShardLog.encodeUpdate(seal)
+                                : ShardLog.encodeUpdate((LogEntry.Segment) entry)));
     }
 
     /** Applies an update from {@link ShardLog#encodeUpdate}, and reads the store if earlier updates were lost. */
@@ -144,6 +166,15 @@ public final class LogReplica {
             ByteString object = update.getRoot().getObject();
             adoptRoot(log.decodeRoot(new StoredObject(
                     ByteBuffer.wrap(object.toByteArray()), update.getRoot().getToken(), object.size())));
+            return;
+        }
+        if (update.hasSeal()) {
+            if (root != null) {
+                appendIfNext(new LogEntry.Seal(
+                        LogPosition.fromMessage(update.getSeal().getPosition()),
+                        EpochId.fromMessage(update.getSeal().getNextEpoch())));
+                connectEarlySegments();
+            }
             return;
         }
         lastSegmentNanos = OptionalLong.of(log.store().getEnvironment().nanoTime());
@@ -203,7 +234,7 @@ public final class LogReplica {
     }
 
     /** Returns whether a leader has recently sent segments, and none is missing. */
-    boolean isStreaming() {
+    public boolean isStreaming() {
         return root != null
                 && earlySegments.isEmpty()
                 && lastSegmentNanos.isPresent()

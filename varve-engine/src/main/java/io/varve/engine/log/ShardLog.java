@@ -3,6 +3,7 @@ package io.varve.engine.log;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.ReplicatedRoot;
+import io.varve.engine.format.ReplicatedSeal;
 import io.varve.engine.format.ReplicatedSegment;
 import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.format.RootFooter;
@@ -83,6 +84,13 @@ public record ShardLog(StoreClient store, int shard, SuffixEstimator suffixEstim
                 .setPosition(segment.position().toMessage())
                 .setFooter(segment.encodeFooter());
         return ReplicationUpdate.newBuilder().setSegment(message).build().toByteString();
+    }
+
+    static ByteString encodeUpdate(LogEntry.Seal seal) {
+        ReplicatedSeal.Builder message = ReplicatedSeal.newBuilder()
+                .setPosition(seal.position().toMessage())
+                .setNextEpoch(seal.nextEpoch().toMessage());
+        return ReplicationUpdate.newBuilder().setSeal(message).build().toByteString();
     }
 
     /** Returns the update that tells a standby about a swapped root. */

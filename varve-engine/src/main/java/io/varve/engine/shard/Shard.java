@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.index.Index;
 import io.varve.engine.log.EpochId;
+import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.log.LogEntry;
 import io.varve.engine.log.LogPosition;
 import io.varve.engine.log.LogReplica;
@@ -23,6 +24,8 @@ import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -98,6 +101,22 @@ public final class Shard {
                 .thenCompose(response -> delayIfUnchanged(request, response));
     }
 
+    /** Like {@link #readFromStore}, but a current standby answers for a given version at once, as a leader does. */
+    public CompletableFuture<Response> readAsStandby(Request request) {
+        return callOnLoop(() -> replica.isStreaming()
+                        ? replica.readState(view -> {
+                            Query query = new Query(view);
+                            return Optional.of(Operations.answerQuery(query, request))
+                                    .filter(response -> !query.requiresLatest() && !response.hasFailure());
+                        })
+                        : CompletableFuture.completedFuture(Optional.<Response>empty()))
+                .exceptionally(error -> Futures.unwrapCause(error) instanceof LeadershipLostException
+                        ? Optional.of(Operations.describeError(error))
+                        : Optional.empty())
+                .thenCompose(response ->
+                        response.map(CompletableFuture::completedFuture).orElseGet(() -> readFromStore(request)));
+    }
+
     /** Without a leader a watcher polls the store, at a rate that this bounds. */
     private CompletableFuture<Response> delayIfUnchanged(Request request, Response response) {
         if (!request.hasWatch()
@@ -162,6 +181,12 @@ public final class Shard {
                 replica.getIndex().warmCache();
             }
         });
+    }
+
+    /** Returns the updates that a new standby needs: the root and the log after it. None if this process does not lead. */
+    public CompletableFuture<Iterator<ByteString>> encodeLogTail() {
+        return callOnLoop(() -> CompletableFuture.completedFuture(
+                leader == null ? Collections.emptyIterator() : replica.encodeUpdates()));
     }
 
     /** Catches up from the store and loads the index pages that a leader needs first. */

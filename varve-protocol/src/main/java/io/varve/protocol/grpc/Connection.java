@@ -41,7 +41,8 @@ final class Connection {
     /** Bounds the handshake, which keepalive pings do not cover. */
     private static final long MAX_CONNECT_SWEEPS = 10_000 / SWEEP_INTERVAL_MILLIS;
 
-    private static final long IDLE_TIMEOUT_SECONDS = 300;
+    private static final int MAX_QUIET_CALL_COUNT = 4;
+    private static final int MAX_QUIET_BYTES = 128 << 10;
     private static final long MAX_QUEUED_BYTES = 256 << 20;
     private static final int CALL_OVERHEAD_BYTES = 256;
 
@@ -49,6 +50,7 @@ final class Connection {
     private final ChannelSecurity security;
     private final MethodDescriptor<RequestBatch, ResponseBatch> method;
     private final EventLoop eventLoop;
+    private final long idleTimeoutSeconds;
     private final Consumer<Connection> idleListener;
     private final Queue<PendingCall> unsentCalls = new ConcurrentLinkedQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
@@ -57,6 +59,8 @@ final class Connection {
     private final AtomicLong earliestDeadlineNanos = new AtomicLong(System.nanoTime());
 
     private volatile boolean isClosed;
+    /** The number of unanswered calls after the last write. */
+    private volatile int sentCallCount;
 
     private final Map<Long, PendingCall> sentCalls = new LinkedHashMap<>();
     private @Nullable ExchangeStream stream;
@@ -71,7 +75,9 @@ final class Connection {
             MethodDescriptor<RequestBatch, ResponseBatch> method,
             EventLoop eventLoop,
             int minFlushIntervalMillis,
+            long idleTimeoutSeconds,
             Consumer<Connection> idleListener) {
+        this.idleTimeoutSeconds = idleTimeoutSeconds;
         this.address = address;
         this.security = security;
         this.method = method;
@@ -105,6 +111,11 @@ final class Connection {
             failUnsentCalls("the transport is closed");
         }
         return true;
+    }
+
+    /** Returns whether a new request would wait behind few others. Thread-safe. */
+    boolean isQuiet() {
+        return sentCallCount <= MAX_QUIET_CALL_COUNT && unsentBytes.get() <= MAX_QUIET_BYTES;
     }
 
     /** Thread-safe. */
@@ -141,6 +152,7 @@ final class Connection {
             }
             batchBytes += getQueuedSize(call);
         }
+        sentCallCount = sentCalls.size();
         unsentBytes.addAndGet(-batchBytes);
         return batch;
     }
@@ -232,7 +244,7 @@ final class Connection {
     }
 
     private void expireCalls(long nowNanos) {
-        earliestDeadlineNanos.set(nowNanos + TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_SECONDS));
+        earliestDeadlineNanos.set(nowNanos + TimeUnit.SECONDS.toNanos(idleTimeoutSeconds));
         for (PendingCall call : removeExpiredCalls(unsentCalls, nowNanos)) {
             unsentBytes.addAndGet(-getQueuedSize(call));
             call.fail(
@@ -266,7 +278,7 @@ final class Connection {
         }
         if (wasUsed || !sentCalls.isEmpty() || !unsentCalls.isEmpty()) {
             wasUsed = false;
-            eventLoop.schedule(this::closeIfIdle, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            eventLoop.schedule(this::closeIfIdle, idleTimeoutSeconds, TimeUnit.SECONDS);
         } else {
             idleListener.accept(this);
             close();

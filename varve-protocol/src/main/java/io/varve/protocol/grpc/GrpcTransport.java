@@ -50,6 +50,8 @@ public final class GrpcTransport implements Transport {
     private static final int BULK_THREAD_COUNT =
             Math.min(4, Runtime.getRuntime().availableProcessors());
     private static final int MAX_UNSTRIPED_BLOCK_READS = 8;
+    private static final long IDLE_TIMEOUT_SECONDS = 300;
+    private static final long BULK_IDLE_TIMEOUT_SECONDS = 15;
     private static final int STRIPE_BYTES = 1 << 20;
     /** No commit waits for a standby, and a takeover reads the last segments from the store in any case. */
     private static final int REPLICATION_INTERVAL_MILLIS = 5;
@@ -89,8 +91,7 @@ public final class GrpcTransport implements Transport {
     @Override
     public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
         PendingCall call = new PendingCall(request, timeoutNanos);
-        ConnectionKey key =
-                new ConnectionKey(address, classifyRequest(request), selectStripe(call), security.getValue());
+        ConnectionKey key = selectConnection(address, call);
         Connection connection = connections.get(key);
         while (connection == null || !connection.tryEnqueue(call)) {
             connection = openConnection(key, connection);
@@ -122,6 +123,18 @@ public final class GrpcTransport implements Transport {
         }
     }
 
+    /** A node has up to 10,000 clients and a file descriptor limit, so a quiet client needs no connection for probes. */
+    private ConnectionKey selectConnection(String address, PendingCall call) {
+        ConnectionKey key =
+                new ConnectionKey(address, classifyRequest(call.request), selectStripe(call), security.getValue());
+        if (!call.request.hasGetClusterStatus()) {
+            return key;
+        }
+        ConnectionKey sharedKey = new ConnectionKey(address, TrafficClass.SMALL, 0, key.security());
+        Connection shared = connections.get(sharedKey);
+        return shared == null || shared.isQuiet() ? sharedKey : key;
+    }
+
     private synchronized @Nullable Connection openConnection(ConnectionKey key, @Nullable Connection closedConnection) {
         if (isClosed) {
             return null;
@@ -138,6 +151,7 @@ public final class GrpcTransport implements Transport {
                         method,
                         eventLoop,
                         minFlushIntervalMillis,
+                        key.trafficClass() == TrafficClass.BULK ? BULK_IDLE_TIMEOUT_SECONDS : IDLE_TIMEOUT_SECONDS,
                         idle -> connections.remove(key, idle)));
     }
 

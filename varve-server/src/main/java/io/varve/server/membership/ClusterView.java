@@ -162,9 +162,9 @@ public final class ClusterView {
         return liveMembers.containsKey(id);
     }
 
-    public boolean hasState(String id, Member.State state) {
+    public boolean isActive(String id) {
         Member member = members.get(id);
-        return member != null && member.getState() == state;
+        return member != null && member.getState() == Member.State.ACTIVE;
     }
 
     /** Returns the active and draining members in id order. */

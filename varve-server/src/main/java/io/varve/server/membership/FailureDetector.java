@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class FailureDetector {
     private static final int HOLD_MILLIS = 100;
     /** Lengthens the timeout where no failover waits, and for a first contact, which includes connection setup. */
-    private static final int BACKGROUND_TIMEOUT_FACTOR = 5;
+    private static final int MAX_TIMEOUT_FACTOR = 5;
 
     private static final long PAUSE_THRESHOLD_MILLIS = 150;
     private static final long MAX_SILENCE_THRESHOLD_MILLIS = 100;
     private static final int WITNESS_COUNT = 3;
+    private static final long LATE_ANSWER_PENALTY_MILLIS = 3000;
 
     enum ProbeRate {
         /** A probe is always outstanding. The interval applies after a failure. */
@@ -51,7 +52,7 @@ final class FailureDetector {
     /** Nodes that took a shard by force and have not answered a probe since. */
     private final Set<String> competitorIds = new TreeSet<>();
 
-    /** For each silent target: how long its answer was overdue at the latest check. */
+    /** For each silent target: how long its answer was overdue at the latest check, divided by its timeout factor. */
     private final Map<String, Long> silenceMillisById = new HashMap<>();
 
     private long lastSurveyMillis;
@@ -92,8 +93,9 @@ final class FailureDetector {
         boolean isSurveyNeeded = false;
         silenceMillisById.clear();
         for (Target target : targets.values()) {
-            if (target.suspicion != null || target.answerDueMillis <= nowMillis - thresholdMillis) {
-                silenceMillisById.put(target.node.getId(), nowMillis - target.answerDueMillis);
+            long silenceMillis = (nowMillis - target.answerDueMillis) / target.getTimeoutFactor();
+            if (target.suspicion != null || silenceMillis >= thresholdMillis) {
+                silenceMillisById.put(target.node.getId(), silenceMillis);
                 isSurveyNeeded |= target.isUrgent() || target.isLive();
             }
         }
@@ -138,6 +140,18 @@ final class FailureDetector {
                 - view.getUnreachableNodes().size();
     }
 
+    void recordActivity(String id, long timeMillis) {
+        Target target = targets.get(id);
+        if (target != null) {
+            target.lastActivityMillis = Math.max(target.lastActivityMillis, timeMillis);
+        }
+    }
+
+    boolean isActive(String id) {
+        Target target = targets.get(id);
+        return target != null && target.isActive();
+    }
+
     boolean isSilent(String id) {
         return silenceMillisById.containsKey(id);
     }
@@ -178,6 +192,10 @@ final class FailureDetector {
         /** When the answer to the oldest unanswered probe was due. */
         long answerDueMillis = Long.MAX_VALUE;
 
+        long lastActivityMillis = Long.MIN_VALUE;
+        /** Each late answer adds one {@link #LATE_ANSWER_PENALTY_MILLIS}. From the third, each adds one timeout. */
+        long penaltyEndMillis;
+
         Target(NodeDescriptor node) {
             this.node = node;
         }
@@ -190,8 +208,33 @@ final class FailureDetector {
             return lastAnswerMillis >= 0;
         }
 
+        boolean isActive() {
+            return lastActivityMillis >= loop.getUptimeMillis() - timeoutMillis / 2;
+        }
+
         boolean isLive() {
             return view.isLive(node.getId());
+        }
+
+        /** A node that repeatedly answers late is busy or has a lossy link. A takeover would only add load. */
+        long getTimeoutFactor() {
+            long remainingMillis = penaltyEndMillis - loop.getUptimeMillis();
+            return Math.max(1, (remainingMillis - 1) / LATE_ANSWER_PENALTY_MILLIS);
+        }
+
+        void recordAnswer(boolean isDirect) {
+            long nowMillis = loop.getUptimeMillis();
+            if (isDirect && answerDueMillis <= nowMillis - timeoutMillis / 2) {
+                penaltyEndMillis = Math.min(
+                        Math.max(penaltyEndMillis, nowMillis) + LATE_ANSWER_PENALTY_MILLIS,
+                        nowMillis + (MAX_TIMEOUT_FACTOR + 1) * LATE_ANSWER_PENALTY_MILLIS);
+            }
+            if (isDirect) {
+                answerDueMillis = Long.MAX_VALUE;
+            }
+            suspicion = null;
+            lastAnswerMillis = nowMillis;
+            competitorIds.remove(node.getId());
         }
 
         void startRound(int holdMillis) {
@@ -209,7 +252,7 @@ final class FailureDetector {
                     loop,
                     view,
                     node,
-                    isShort ? timeoutMillis : BACKGROUND_TIMEOUT_FACTOR * timeoutMillis,
+                    (isShort ? getTimeoutFactor() : MAX_TIMEOUT_FACTOR) * timeoutMillis,
                     this::chooseWitnesses,
                     result -> finishRound(result, startMillis, member));
             pendingStep = round::cancel;
@@ -219,18 +262,14 @@ final class FailureDetector {
         void finishRound(ProbeRound.Result result, long startMillis, @Nullable Member member) {
             detectOwnPause();
             isShortRoundRunning = false;
-            if (result == ProbeRound.Result.ANSWERED) {
-                answerDueMillis = Long.MAX_VALUE;
-            }
             if (result == ProbeRound.Result.ANSWERED || result == ProbeRound.Result.ANSWERED_WITNESS) {
-                suspicion = null;
-                lastAnswerMillis = loop.getUptimeMillis();
-                competitorIds.remove(node.getId());
+                recordAnswer(result == ProbeRound.Result.ANSWERED);
             } else if (startMillis >= lastResumeMillis) {
                 // After timeouts, an immediate failure may come from the transport's reconnection backoff.
                 boolean isClosed = result == ProbeRound.Result.CLOSED && (suspicion == null || suspicion.isClosed());
-                suspicion = new Suspicion(isClosed, estimateMajorityMargin(), startMillis);
-                if (member != null && (isClosed || suspicion.majorityMargin() >= 0)) {
+                long margin = result == ProbeRound.Result.UNCORROBORATED ? -1 : estimateMajorityMargin();
+                suspicion = new Suspicion(isClosed, margin, startMillis);
+                if (member != null && (isClosed || (margin >= 0 && !isActive()))) {
                     view.mergeMember(member.toBuilder()
                             .setState(Member.State.UNREACHABLE)
                             .build());

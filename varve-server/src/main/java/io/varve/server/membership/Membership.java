@@ -112,6 +112,11 @@ public final class Membership {
         detector.setTargets(rates);
     }
 
+    /** A leader whose updates arrive is working, even if a saturated link delays its answers to probes. */
+    public void recordActivity(String id, long timeMillis) {
+        detector.recordActivity(id, timeMillis);
+    }
+
     /** Records that node {@code id} took a shard from this node or while it was silent, so it was alive whatever probes say. */
     public void addCompetitor(String id) {
         detector.addCompetitor(id);
@@ -123,7 +128,9 @@ public final class Membership {
      */
     public boolean hasFailed(String id, long sinceMillis) {
         FailureDetector.Suspicion suspicion = detector.getSuspicion(id);
-        if (suspicion == null || suspicion.startMillis() < sinceMillis) {
+        if (suspicion == null
+                || suspicion.startMillis() < sinceMillis
+                || (!suspicion.isClosed() && detector.isActive(id))) {
             return false;
         }
         if (directory.isExpired(id)) {

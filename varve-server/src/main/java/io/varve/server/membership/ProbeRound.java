@@ -20,7 +20,10 @@ final class ProbeRound {
         ANSWERED_WITNESS,
         /** The address refused the connection, or another process answered there. */
         CLOSED,
-        TIMED_OUT
+        /** A witness failed too, or no other node could be one. */
+        TIMED_OUT,
+        /** No witness responded, so this node may be the one that is cut off. */
+        UNCORROBORATED
     }
 
     private final ControlLoop loop;
@@ -31,6 +34,7 @@ final class ProbeRound {
     private final Consumer<Result> listener;
     private Cancellable timer = () -> {};
     private boolean hasAskedWitnesses;
+    private Result timeoutResult = Result.UNCORROBORATED;
     private boolean isClosed;
     private boolean isFinished;
 
@@ -86,7 +90,7 @@ final class ProbeRound {
         }
         hasAskedWitnesses = true;
         timer.cancel();
-        timer = loop.schedule(timeoutMillis / 2, () -> finishRound(isClosed ? Result.CLOSED : Result.TIMED_OUT));
+        timer = loop.schedule(timeoutMillis / 2, () -> finishRound(isClosed ? Result.CLOSED : timeoutResult));
         List<NodeDescriptor> witnesses = witnessSupplier.get();
         if (witnesses.isEmpty()) {
             corroborateFailure();
@@ -108,6 +112,7 @@ final class ProbeRound {
     }
 
     private void corroborateFailure() {
+        timeoutResult = Result.TIMED_OUT;
         if (isClosed) {
             finishRound(Result.CLOSED);
         }

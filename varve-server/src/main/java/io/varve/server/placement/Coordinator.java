@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +60,7 @@ public final class Coordinator {
     private final ControlLoop loop;
     private final ClusterView view;
     private final Membership membership;
+    private final HandoverGate handoverGate;
     private final String clusterId;
     private final String nodeId;
     private final List<ShardController> controllers = new ArrayList<>();
@@ -69,7 +71,7 @@ public final class Coordinator {
     private long placementVersion = -1;
     private long discoveryEndMillis;
     private long lastSettledMillis;
-    private boolean isSuccessionFixed;
+    private OptionalLong unstablePeriod = OptionalLong.empty();
     private boolean isUpdateScheduled;
 
     public Coordinator(
@@ -78,8 +80,10 @@ public final class Coordinator {
             ShardContext context,
             NodeDescriptor self,
             int shardCount,
-            Duration failureTimeout) {
+            Duration failureTimeout,
+            Supplier<CompletableFuture<Void>> warmUp) {
         this.loop = loop;
+        handoverGate = new HandoverGate(loop, warmUp);
         clusterId = HexFormat.of().toHexDigits(context.store().getFormat().clusterId());
         nodeId = self.getId();
         view = new ClusterView(loop, self, shardCount, this::scheduleUpdate);
@@ -159,10 +163,14 @@ public final class Coordinator {
         boolean isSettled = checkSettled();
         if (phase == Phase.JOINING && isSettled) {
             phase = Phase.RUNNING;
+            if (view.getLeaders().stream()
+                    .anyMatch(leader -> !view.isLive(leader.getNode().getId()))) {
+                view.getMemberChanges().endJoinWindow();
+            }
             updatePlacement();
             joined.complete(null);
         } else if (placementVersion != view.getVersion()
-                || isSuccessionFixed != view.getMemberChanges().isFailureRecent()) {
+                || !unstablePeriod.equals(view.getMemberChanges().findUnstablePeriod())) {
             updatePlacement();
         }
         if (phase == Phase.RUNNING) {
@@ -182,6 +190,9 @@ public final class Coordinator {
         controller.checkSilence();
         if (mayRebalance) {
             controller.checkHandover();
+        }
+        if (!controller.isReleased()) {
+            handoverGate.recordLeadership();
         }
         if (controller.getWriteStallNanos() > WRITE_STALL_NANOS) {
             membership.getHeartbeat().expediteWrite();
@@ -209,7 +220,7 @@ public final class Coordinator {
 
     private void updatePlacement() {
         placementVersion = view.getVersion();
-        isSuccessionFixed = view.getMemberChanges().isFailureRecent();
+        unstablePeriod = view.getMemberChanges().findUnstablePeriod();
         // A joining node has a partial view, in which it would be a candidate for far too many shards.
         List<NodeDescriptor> eligibleNodes = view.getLiveMembers().stream()
                 .filter(member -> phase != Phase.JOINING && member.getState() == Member.State.ACTIVE)
@@ -224,7 +235,7 @@ public final class Coordinator {
         List<NodeDescriptor> earlierCandidates = new ArrayList<>();
         for (int shard = 0; shard < controllers.size(); shard++) {
             ShardController controller = controllers.get(shard);
-            controller.applyAssignment(assignments.get(shard), isSuccessionFixed);
+            controller.applyAssignment(assignments.get(shard), unstablePeriod);
             NodeDescriptor leader = controller.getMonitoredLeader();
             if (leader != null) {
                 monitoredLeaders.add(leader);
@@ -299,7 +310,7 @@ public final class Coordinator {
             }
             case STANDBY_UPDATE -> {
                 StandbyUpdate update = request.getStandbyUpdate();
-                getController(update.getShard()).getRoute().getShard().applyUpdate(update.getUpdate());
+                getController(update.getShard()).applyUpdate(update.getUpdate());
                 responder.accept(PeerResponse.newBuilder().setAccepted(true));
             }
             case PREPARE_HANDOVER -> prepareHandover(request.getPrepareHandover(), responder);
@@ -310,7 +321,7 @@ public final class Coordinator {
 
     private void prepareHandover(PrepareHandover request, Consumer<PeerResponse.Builder> responder) {
         ShardController controller = getController(request.getShard());
-        loop.execute(() -> {
+        loop.execute(() -> handoverGate.admitHandover(request, () -> {
             CompletableFuture<Boolean> storeHealth = request.getStoreImpaired()
                     ? membership.getHeartbeat().verifyStoreHealth()
                     : CompletableFuture.completedFuture(true);
@@ -320,7 +331,7 @@ public final class Coordinator {
             }
             storeHealth.thenAccept(isHealthy -> controller.warmUp(isWarm ->
                     responder.accept(PeerResponse.newBuilder().setAccepted(isHealthy && isWarm && isEligible()))));
-        });
+        }));
     }
 
     private void completeHandover(CompleteHandover request, Consumer<PeerResponse.Builder> responder) {

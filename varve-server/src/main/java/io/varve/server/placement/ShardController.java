@@ -17,6 +17,7 @@ import io.varve.server.routing.Destination;
 import io.varve.server.routing.ShardRoute;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,10 @@ import org.slf4j.LoggerFactory;
 /** Decides when this node takes over or hands over one shard. Confined to the control loop, except where noted. */
 final class ShardController {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardController.class);
-    private static final long RANK_DELAY_MILLIS = 1500;
-    private static final long WARM_UP_DELAY_MILLIS = 1000;
     private static final long MIN_TENURE_MILLIS = 300;
     private static final long TAKEOVER_BACKOFF_MILLIS = 1000;
     private static final long HANDOVER_BACKOFF_MILLIS = 200;
-    private static final long PREPARE_TIMEOUT_MILLIS = 3000;
+    private static final long PREPARE_TIMEOUT_MILLIS = 8000;
     private static final long TAKEOVER_TIMEOUT_MILLIS = 2000;
     private static final long LOST_ROOT_INTERVAL_MILLIS = 100;
     private static final long PARTITION_ROOT_INTERVAL_MILLIS = 500;
@@ -46,7 +45,7 @@ final class ShardController {
     private final ControlLoop loop;
     private final ClusterView view;
     private final Membership membership;
-    private final StandbyChannel standbyChannel;
+    private final StandbyFeed feed;
     private final int index;
     private final Shard shard;
     private final ShardRoute route;
@@ -54,11 +53,7 @@ final class ShardController {
     private final Backoff takeoverBackoff;
     private final Backoff handoverBackoff;
 
-    /** Read on the shard's event loop. */
-    private volatile @Nullable NodeDescriptor updateReceiver;
-    /** Written on the shard's event loop. */
-    private volatile CompletableFuture<Void> pendingUpdates = CompletableFuture.completedFuture(null);
-
+    private volatile long lastUpdateMillis;
     private State state = State.NOT_LEADING;
     private CompletableFuture<Void> takeover = CompletableFuture.completedFuture(null);
     private @Nullable NodeDescriptor preparingTarget;
@@ -87,7 +82,7 @@ final class ShardController {
         this.loop = loop;
         this.view = view;
         this.membership = membership;
-        this.standbyChannel = standbyChannel;
+        feed = new StandbyFeed(loop, standbyChannel, index);
         this.index = index;
         succession = new Succession(view, membership);
         takeoverBackoff = new Backoff(loop, TAKEOVER_BACKOFF_MILLIS);
@@ -100,6 +95,12 @@ final class ShardController {
     /** Thread-safe. */
     ShardRoute getRoute() {
         return route;
+    }
+
+    /** Thread-safe. */
+    void applyUpdate(ByteString update) {
+        lastUpdateMillis = loop.getUptimeMillis();
+        shard.applyUpdate(update);
     }
 
     /** Returns the leader that this node must probe as a candidate, if any. */
@@ -125,28 +126,17 @@ final class ShardController {
     }
 
     /** Adopts the view's leader and {@code assignment}, which was computed from the same view. */
-    void applyAssignment(Placement.Assignment assignment, boolean isSuccessionFixed) {
+    void applyAssignment(Placement.Assignment assignment, OptionalLong unstablePeriod) {
         adoptLeader();
-        if (!succession.isCandidate()) {
+        boolean wasCandidate = succession.isCandidate();
+        succession.applyAssignment(leader.getEpoch(), assignment, unstablePeriod);
+        if (succession.isCandidate() && !wasCandidate) {
             lastHealthyMillis = loop.getUptimeMillis();
-        }
-        boolean wasStandby = succession.isStandby();
-        succession.applyAssignment(leader, assignment, isSuccessionFixed);
-        if (succession.isStandby() && !wasStandby) {
             if (leader.getEpoch() == 0) {
                 readRoot();
-            } else if (view.isLive(leader.getNode().getId())) {
-                // Standbys change during a failover, when reading the log would compete with the takeovers.
-                loop.schedule(WARM_UP_DELAY_MILLIS, this::warmUpIfStandby);
             }
         }
         publishRoute();
-    }
-
-    private void warmUpIfStandby() {
-        if (succession.isStandby()) {
-            warmUp(ignored -> {});
-        }
     }
 
     private void adoptLeader() {
@@ -202,7 +192,7 @@ final class ShardController {
             publishRoute();
         }
         boolean wasExpected = isTakeoverExpected;
-        isTakeoverExpected = isLeaderSilent && succession.isCandidate() && succession.getEffectiveRank() == 0;
+        isTakeoverExpected = isLeaderSilent && succession.isCandidate() && succession.getTakeoverDelayMillis() == 0;
         if (isTakeoverExpected && !wasExpected && state == State.NOT_LEADING) {
             warmUp(ignored -> {});
         }
@@ -214,12 +204,15 @@ final class ShardController {
             return;
         }
         long nowMillis = loop.getUptimeMillis();
+        if (lastUpdateMillis > leaderChangeMillis) {
+            membership.recordActivity(leader.getNode().getId(), lastUpdateMillis);
+        }
         // After a failed handover or an abandoned takeover, root names this node, and no other node suspects it.
         boolean isDue = view.isSelf(leader.getNode());
         if (succession.isCandidate()
                 && (leader.getEpoch() == 0
                         || membership.hasFailed(leader.getNode().getId(), leaderChangeMillis))) {
-            isDue |= nowMillis - lastHealthyMillis >= succession.getEffectiveRank() * RANK_DELAY_MILLIS;
+            isDue |= nowMillis - lastHealthyMillis >= succession.getTakeoverDelayMillis();
         } else {
             lastHealthyMillis = nowMillis;
         }
@@ -279,7 +272,7 @@ final class ShardController {
 
     /** Advances the shutdown: hands the shard over, or only steps down if no node can take it. */
     void releaseShard() {
-        if (state == State.LEADING && succession.getStandby() == null) {
+        if (state == State.LEADING && succession.getPlannedSuccessor() == null) {
             setState(State.HANDING_OVER);
             loop.awaitResult("step down from shard " + index, shard.stepDown(), ignored -> setState(State.NOT_LEADING));
         } else {
@@ -288,7 +281,7 @@ final class ShardController {
     }
 
     private @Nullable NodeDescriptor getHandoverTarget() {
-        return state == State.LEADING && succession.isMoveDue() ? succession.getStandby() : null;
+        return state == State.LEADING && succession.isMoveDue() ? succession.getPlannedSuccessor() : null;
     }
 
     private void prepareHandover() {
@@ -299,6 +292,7 @@ final class ShardController {
         preparingTarget = target;
         PrepareHandover.Builder request = PrepareHandover.newBuilder()
                 .setShard(index)
+                .setBusy(feed.isBusy())
                 .setStoreImpaired(membership.getHeartbeat().isStoreImpaired());
         loop.callPeer(
                 target, PeerRequest.newBuilder().setPrepareHandover(request), PREPARE_TIMEOUT_MILLIS, response -> {
@@ -318,10 +312,11 @@ final class ShardController {
         long epoch = leader.getEpoch();
         releasedEpoch = epoch;
         setState(State.HANDING_OVER);
+        feed.setStandbys(List.of(target), shard);
         // A target that has the last updates needs no replay from the store.
         loop.awaitResult(
                 "step down from shard " + index,
-                shard.stepDown().thenCompose(ignored -> pendingUpdates),
+                shard.stepDown().thenCompose(ignored -> feed.awaitLastUpdate(target)),
                 ignored -> requestTakeover(target, epoch));
     }
 
@@ -356,7 +351,7 @@ final class ShardController {
 
     private void publishRoute() {
         if (state != State.HANDING_OVER) {
-            updateReceiver = succession.isStandby() ? null : succession.getStandby();
+            feed.setStandbys(state == State.LEADING ? succession.getStandbys() : List.of(), shard);
         }
         String leaderId = leader.getNode().getId();
         isLeaderSilent = membership.isSilent(leaderId);
@@ -380,11 +375,7 @@ final class ShardController {
     private final class Listener implements ShardListener {
         @Override
         public void onUpdate(ByteString update) {
-            NodeDescriptor receiver = updateReceiver;
-            if (receiver != null) {
-                pendingUpdates =
-                        CompletableFuture.allOf(pendingUpdates, standbyChannel.sendUpdate(receiver, index, update));
-            }
+            feed.sendUpdate(update);
         }
 
         @Override

@@ -10,28 +10,35 @@ import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One read that also goes to a fallback source if the first is slow or gives no answer (P5). */
 final class HedgedRead {
-    private static final long RESPONSIVE_LEADER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long BUSY_SOURCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Supplier<CompletableFuture<Response>> fallback;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private final CompletableFuture<Response> fallbackResponse = new CompletableFuture<>();
     private final AtomicBoolean isFallbackStarted = new AtomicBoolean();
-    private volatile boolean isLeaderResponsive;
 
     HedgedRead(Supplier<CompletableFuture<Response>> fallback) {
         this.fallback = fallback;
     }
 
-    /** Returns the first final response, or the fallback's failure if neither source has one. */
+    /**
+     * Returns the first final response, or the fallback's failure if neither source has one.
+     *
+     * @param isOnlyBusy tells, after the hedge delay, whether the first source is working. The fallback then starts later
+     */
     CompletableFuture<Response> awaitResponse(
-            CompletableFuture<Response> firstResponse, EventLoop eventLoop, long hedgeDelayNanos) {
+            CompletableFuture<Response> firstResponse,
+            EventLoop eventLoop,
+            long hedgeDelayNanos,
+            BooleanSupplier isOnlyBusy) {
         Cancellable timer = eventLoop.schedule(hedgeDelayNanos, () -> {
-            if (isLeaderResponsive) {
-                Cancellable extendedTimer = eventLoop.schedule(RESPONSIVE_LEADER_DELAY_NANOS, this::startFallback);
+            if (isOnlyBusy.getAsBoolean()) {
+                Cancellable extendedTimer = eventLoop.schedule(BUSY_SOURCE_DELAY_NANOS, this::startFallback);
                 result.thenRun(extendedTimer::cancel);
             } else {
                 startFallback();
@@ -49,11 +56,6 @@ final class HedgedRead {
         return result;
     }
 
-    /** Postpones the fallback if the leader has answered a probe, and so is only busy. */
-    void recordProbeResult(boolean isAnswered) {
-        isLeaderResponsive = isAnswered;
-    }
-
     private void startFallback() {
         if (isFallbackStarted.compareAndSet(false, true)) {
             fallbackResponse.thenAccept(response -> {
@@ -65,7 +67,7 @@ final class HedgedRead {
         }
     }
 
-    private static boolean isFinal(Response response) {
+    static boolean isFinal(Response response) {
         OutcomeClass outcomeClass = response.getFailure().getOutcomeClass();
         return !response.hasFailure()
                 || (outcomeClass != OutcomeClass.UNCERTAIN && outcomeClass != OutcomeClass.NOT_ADMITTED)

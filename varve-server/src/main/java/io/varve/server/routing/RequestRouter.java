@@ -108,7 +108,7 @@ public final class RequestRouter {
                     () -> blockReader.resolveRead(
                             route.getIndex(),
                             readRouter.sendRead(route, request),
-                            () -> route.getShard().readFromStore(request)));
+                            () -> readRouter.readFromStore(route, request)));
         }
         if (Requests.hasReservedCapacity(request)) {
             return reservedBudget.runOperation(request.getSerializedSize(), () -> sendToLeader(route, request));

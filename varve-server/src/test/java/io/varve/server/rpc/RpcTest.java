@@ -1,6 +1,7 @@
 package io.varve.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -33,6 +34,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -166,6 +169,20 @@ class RpcTest {
                     .join();
 
             assertFailure(response, FailureCode.UNREACHABLE);
+        }
+    }
+
+    @Test
+    void quietClientSendsProbesOnItsRequestConnection() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            String listenerAddress = "127.0.0.1:" + listener.getLocalPort();
+            transport.send(listenerAddress, newRequest(1, 10), TIMEOUT_NANOS);
+            transport.send(listenerAddress, Requests.newProbe(List.of()), TIMEOUT_NANOS);
+            try (Socket connection = listener.accept()) {
+                assertThat(connection.getInputStream().read()).isNotNegative();
+                listener.setSoTimeout(200);
+                assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
+            }
         }
     }
 

@@ -1,0 +1,81 @@
+package io.varve.server.placement;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.shard.Shard;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.server.membership.ControlLoop;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Keeps the standbys of one shard current. Confined to the control loop, except where noted. */
+final class StandbyFeed {
+    /** Lets a new leader first answer the requests that waited for it. */
+    private static final long TAIL_DELAY_MILLIS = 100;
+    /** Leaves the channel's capacity to the current updates of all shards. */
+    private static final int TAIL_BATCH_BYTES = 256 << 10;
+
+    private static final long BUSY_MILLIS = 150;
+
+    private final ControlLoop loop;
+    private final StandbyChannel channel;
+    private final int shardIndex;
+    private volatile List<NodeDescriptor> standbys = List.of();
+
+    // Written on the shard's event loop.
+    private final Map<String, CompletableFuture<Void>> lastUpdates = new ConcurrentHashMap<>();
+    private volatile long busyUntilMillis;
+
+    StandbyFeed(ControlLoop loop, StandbyChannel channel, int shardIndex) {
+        this.loop = loop;
+        this.channel = channel;
+        this.shardIndex = shardIndex;
+    }
+
+    /** A new standby also gets the log since the checkpoint, which would cost it hundreds of store reads. */
+    void setStandbys(List<NodeDescriptor> newStandbys, Shard shard) {
+        for (NodeDescriptor standby : newStandbys) {
+            if (!standbys.contains(standby)) {
+                loop.schedule(
+                        TAIL_DELAY_MILLIS, () -> shard.encodeLogTail().thenAccept(tail -> sendTail(standby, tail)));
+            }
+        }
+        standbys.stream().filter(old -> !newStandbys.contains(old)).forEach(old -> lastUpdates.remove(old.getId()));
+        standbys = newStandbys;
+    }
+
+    /** Runs on the shard's event loop. */
+    void sendUpdate(ByteString update) {
+        for (NodeDescriptor standby : standbys) {
+            lastUpdates.put(standby.getId(), channel.sendUpdate(standby, shardIndex, update));
+        }
+        busyUntilMillis = loop.getUptimeMillis() + BUSY_MILLIS;
+    }
+
+    /** Waits until {@code standby}, which receives updates in order, has answered the last one. Thread-safe. */
+    CompletableFuture<Void> awaitLastUpdate(NodeDescriptor standby) {
+        return lastUpdates.getOrDefault(standby.getId(), CompletableFuture.completedFuture(null));
+    }
+
+    /** Returns whether the shard has just written a segment. */
+    boolean isBusy() {
+        return loop.getUptimeMillis() < busyUntilMillis;
+    }
+
+    private void sendTail(NodeDescriptor standby, Iterator<ByteString> tail) {
+        if (!tail.hasNext() || !standbys.contains(standby)) {
+            return;
+        }
+        List<CompletableFuture<Void>> sends = new ArrayList<>();
+        for (int byteCount = 0; byteCount < TAIL_BATCH_BYTES && tail.hasNext(); ) {
+            ByteString update = tail.next();
+            byteCount += update.size();
+            sends.add(channel.sendUpdate(standby, shardIndex, update));
+        }
+        Futures.collectResults(sends).thenRun(() -> sendTail(standby, tail));
+    }
+}

@@ -1,0 +1,81 @@
+package io.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** How standbys and new nodes become ready for a shard under load. */
+class StandbyTest {
+    @Test
+    void newStandbyIsReadyForSecondFailure() {
+        VirtualCluster cluster = startEstablished(3);
+        VirtualLoad load = new VirtualLoad(cluster);
+        load.runFor(Duration.ofSeconds(3));
+        cluster.getProcess(0).kill();
+        load.runFor(Duration.ofMillis(500));
+        cluster.getProcess(1).kill();
+        load.runFor(Duration.ofMillis(500));
+
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(250);
+    }
+
+    @Test
+    void newNodeAcceptsBusyShardsOnlyAfterItsWarmUp() {
+        VirtualCluster cluster = startEstablished(1);
+        VirtualLoad load = new VirtualLoad(cluster);
+        CompletableFuture<Void> warmUp = startColdNode(cluster, 1);
+        load.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.countLedShards(1)).isZero();
+
+        warmUp.complete(null);
+        load.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.countLedShards(1)).isEqualTo(3);
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(300);
+    }
+
+    @Test
+    void newNodeAcceptsIdleShardsWithoutWarmUp() {
+        VirtualCluster cluster = startEstablished(1);
+        startColdNode(cluster, 1);
+        cluster.runSeconds(2);
+
+        assertThat(cluster.countLedShards(1)).isEqualTo(3);
+    }
+
+    @Test
+    void formerStandbyTakesOverWhileTheNewNodeIsCold() {
+        VirtualCluster cluster = startEstablished(2);
+        VirtualLoad load = new VirtualLoad(cluster);
+        startColdNode(cluster, 2);
+        load.runFor(Duration.ofSeconds(1));
+        cluster.getProcess(0).kill();
+        load.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.countLedShards(1)).isEqualTo(cluster.shardCount);
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(350);
+    }
+
+    @Test
+    void readsDoNotWaitTwiceForPausedLeader() {
+        VirtualCluster cluster = startEstablished(3);
+        VirtualLoad load = new VirtualLoad(cluster);
+        cluster.getProcess(0).pause();
+        load.runFor(Duration.ofSeconds(2));
+
+        assertThat(load.awaitMaxReadMillis()).isLessThan(400);
+    }
+
+    private static VirtualCluster startEstablished(int nodeCount) {
+        VirtualCluster cluster = VirtualCluster.startBalanced(1, nodeCount, 6);
+        cluster.runSeconds(10);
+        return cluster;
+    }
+
+    private static CompletableFuture<Void> startColdNode(VirtualCluster cluster, int index) {
+        cluster.startNode(index);
+        cluster.getProcess(index).warmUp = new CompletableFuture<>();
+        return cluster.getProcess(index).warmUp;
+    }
+}
