@@ -14,6 +14,7 @@ final class MemoryFamily {
     private static final int INITIAL_CAPACITY = 8;
 
     private final Arena arena = new Arena();
+    private final IndexEntry match = new IndexEntry();
     private final KeyOrder order = new KeyOrder(this);
 
     /** Open addressing. A slot is zero, or 32 bits of the key's hash followed by its number plus one. */
@@ -34,7 +35,7 @@ final class MemoryFamily {
             doubleCapacity();
         }
         long hash = record.hashKey();
-        int slotIndex = findSlot(record.keyBytes, record.keyOffset, record.keyLength, (int) hash, new IndexEntry());
+        int slotIndex = findSlot(record.keyBytes, record.keyOffset, record.keyLength, (int) hash);
         if (slots[slotIndex] == 0) {
             groupHashes[keyCount] = hashGroup(record.keyBytes, record.keyOffset, record.keyLength);
             keyCount++;
@@ -43,11 +44,10 @@ final class MemoryFamily {
         addresses[(int) slots[slotIndex] - 1] = address;
     }
 
+    /** Returns the entry for {@code key}, which is valid until the next call of this object. */
     @Nullable
     IndexEntry findEntry(byte[] key, long hash) {
-        // A reused entry would be in the old generation, where G1 follows each store of a reference with a fence.
-        IndexEntry match = new IndexEntry();
-        return slots[findSlot(key, 0, key.length, (int) hash, match)] == 0 ? null : match;
+        return slots[findSlot(key, 0, key.length, (int) hash)] == 0 ? null : match;
     }
 
     KeyOrder getOrder() {
@@ -84,8 +84,8 @@ final class MemoryFamily {
         return (int) ByteArrays.hashKey(bytes, offset, groupLength);
     }
 
-    /** Returns the index of the key's slot, with {@code match} pointing at its entry, or that of a free slot. */
-    private int findSlot(byte[] bytes, int offset, int length, int hash, IndexEntry match) {
+    /** Returns the index of the key's slot, with {@link #match} pointing at its entry, or that of a free slot. */
+    private int findSlot(byte[] bytes, int offset, int length, int hash) {
         int mask = slots.length - 1;
         int index = hash & mask;
         for (; slots[index] != 0; index = (index + 1) & mask) {
