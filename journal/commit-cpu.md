@@ -6,7 +6,7 @@ The baseline could not sustain `bench fleet` after a 12 s warm-up. `bench peak` 
 32 cores that run the workers and the simulator too, which leaves 80 µs for a commit.
 
 All figures in this entry, [threading.md](threading.md) and [jvm-options.md](jvm-options.md) come from a 32-core AMD
-EPYC virtual machine with nothing else running, on JDK 17. **Each is one run of 5 to 9 s**, after 8 to 26 s of warm-up.
+EPYC virtual machine with nothing else running, on JDK 17. **Unless stated otherwise, each is one run of 5 to 9 s**, after 8 to 26 s of warm-up.
 The host withheld up to 5 cores, so differences below about 10% mean little. From step 3 on, the runs skipped the final
 verification of the store. Changes were measured in groups, and CPU time by thread name separates their effects.
 
@@ -53,12 +53,65 @@ output array for each block. Its own effect on CPU is within the noise.
 | `hot --rate 20000` | 3 | 97 | 2.3 | 8,600 |
 | `blocks --block-size 65536` | 3 | 146 | 1.2 | 1,700 |
 
-400,000 commits/s is missed, also after step 4 and on JDK 25. It would need about 31 cores. Once a backlog forms, pending
-requests survive collections, and the collectors of workers and nodes take 12 cores. No such run recovered. Pauses then
-exceed the client's 200 ms failure detection, so re-sends may add load; that was not measured.
+These runs suggested that 400,000 commits/s would need 31 cores. That was a wrong guess, as the next section shows.
+
+## Reaching 400,000 commits/s
+
+Cores by thread name, from `/proc`, one run each:
+
+| Threads | 300,000/s | 370,000/s | 400,000/s after the changes below |
+|---|---|---|---|
+| Workers: generate, hash, compress and send | 5.1 | 6.0 | 5.3 |
+| Workers: network | 3.1 | 3.3 | 2.7 |
+| Workers: deadline polling | 0.6 | 0.7 | 0.3 |
+| Nodes: event loops | 5.2 | 5.9 | 6.3 |
+| Nodes: network, with the standby's | 3.1 | 3.3 | 3.2 |
+| Nodes: store requests | 1.0 | 1.0 | 1.5 |
+| Nodes: flushes and merges | 0.8 | 0.9 | 1.3 |
+| Collectors and compilers | 1.1 | 1.3 | 1.2 |
+| Simulator and reference writes | 2.8 | 2.4 | 3.3 |
+| Total, and the kernel's part | 22.7, 4.2 | 24.8, 4.0 | 25.2, 4.3 |
+| p99, ms | 148 | 155 | 138 |
+
+The last run measured 20 s instead of 5, so it has more merges. It also has read-backs of log writes and the rates of
+[isolation.md](isolation.md), which the first two lack.
+
+CPU time is far from proportional to the rate: the step to 370,000/s cost about 30 µs a commit, against a mean of 76,
+because wake-ups, socket calls and store requests are shared by larger batches. **The collapses had another cause.** A
+ramp of 6 s reaches the full rate before the compilers finish, and the backlog then sustains itself. In one such
+collapse, collectors took 10 cores and the clients' deadline polling 1.9. With a ramp of 8 s the unchanged code held
+370,000/s. The default warm-up has a ramp of 15 s.
+
+The largest avoidable costs were cache lines that moved between cores. Each gain below comes from disabling one change.
+Five clusters ran side by side on a loaded machine, each with one worker, one node and four shards at 50,000 commits/s.
+Threads that a change does not affect agree within 0.4 µs.
+
+| Change | Gain, µs a commit | Cost |
+|---|---|---|
+| A thread keeps its zstd context, which a FIFO pool had moved to another core for each block | 4.0, with three senders | Up to four idle contexts a core |
+| One sender thread in a worker instead of three. This changes only the benchmark | 3.4 | Lateness p99 rose from 4 to 13 ms, and counts as latency |
+| The sender encodes a request of up to 4 KiB | 0.8, and 1.2 on the network thread | One more copy |
+| Above 1,024 pending calls, `Poller` scans them every 50 ms until a call fails or a node is silent | 1.2 | Such a client sees silence up to 40 ms later |
+| Admission counts by database only above 1/16 of the free memory | 1.5 | A flood can hold 53% instead of 50% |
+| `FairShare` samples small commits when 256 databases are active | 0.4 | Rates are estimates |
+
+Three changes have no measured gain: releasing the decisions' buffers when a segment is cut, disabling Netty's leak
+detection, and limiting `Poller` to 500,000 visits a second, which matters only with a backlog.
+
+With a ramp of 9 s, 400,000/s held in one run. It collapsed in two, during which the host withheld 2 and 3 cores, and
+so did 470,000/s.
 
 ## Rejected
 
 - zstd level -1 compressed the benchmark's small blocks to the same size in 11 µs instead of 19 (on a loaded machine).
   It omits Huffman coding, which text needs, so it would tune the product to the benchmark.
 - Overwriting database and table heads in place in the memory table would mutate values that readers alias. Not built.
+- zstd levels 2 and -1, again, on today's blocks in a loop: 4.5 and 3.6 µs against 4.1, with equal sizes. Text of the same
+  length takes 15 µs, so a real application's workers may need 11 µs more for each commit than the benchmark's.
+- Letting a busy event loop collect tasks for 1 ms. Side by side at 100,000/s, its threads used 1.85 cores instead of
+  1.91. Only wake-ups became fewer, and every commit of a hot database would wait longer.
+- Allocating the memory table's lookup cursor for each call. A fence of G1's write barrier seemed to cost 8% of the event
+  loops' time, but the share did not change. A cache miss on the hash slot is the likelier cause.
+- JVM options at 300,000/s, where the defaults use 22.7 cores: no concurrent refinement 22.7, `prefetchw` for allocation
+  23.6, the parallel collector 22.3. With the JVM's own inlining limits, the workers' compilers still used 5.4 cores
+  after 16 s, and the run collapsed.

@@ -27,7 +27,7 @@ idle node delays timers until it ends. Failure detection has its own pool.
 **Streams.** `FlushScheduler` spaces a stream's writes by 1 ms for every 256 unanswered calls, up to 3 ms. A lone commit
 never waits, and `fleet` has about 110 calls on a stream. Its own gain was not measured.
 
-**One client thread** costs about 10 µs a commit at peak, which extrapolates to a limit of 100,000 small commits/s for
+**One client thread** costs about 7 µs a commit at peak, which extrapolates to a limit of 140,000 small commits/s for
 each `VarveClient`. Bulk transfers keep up to four threads.
 
 ## Rejected
