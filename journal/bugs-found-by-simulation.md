@@ -92,5 +92,6 @@ real weaknesses, and neither was the commit's own:
 | A sweep looked up one listed object a round trip | Up to 36 attempts for one page of a listing | It prefetches all of them |
 
 The commit itself was waiting behind other stepped commits of its database, each of which reloaded its pages at every step.
-Keeping those pages pinned between steps would help only a cache that is smaller than one decision, so it was not built. With
-every setting at its worst (16 KiB cache, 128-byte pages, 1.5 s timeout, 4 calls a worker), 2 of 400 seeds still timed out after the first fix.
+Seed 5 failed again after the two fixes. Now a step inherits the pages and the reads of its predecessor, and the seed passes. With
+every setting at its worst (16 KiB cache, 128-byte pages, 1.5 s timeout, 4 calls a worker), 2 of 1,200 seeds timed out without
+this change and none with it, which is too few to prove that the timeout cannot recur.

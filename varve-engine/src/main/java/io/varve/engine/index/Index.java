@@ -49,7 +49,12 @@ public final class Index {
      * exception of the reader or of a page read: a failed read is never reported as an absent key (R8).
      */
     public <T> CompletableFuture<T> read(Function<IndexView, T> reader) {
-        return new IndexRead<>(this, reader).start();
+        return read(reader, null);
+    }
+
+    /** Like {@link #read(Function)}, for a reader that repeats most reads of the finished {@code previousView}, and keeps its pages. */
+    public <T> CompletableFuture<T> read(Function<IndexView, T> reader, @Nullable IndexView previousView) {
+        return new IndexRead<>(this, reader, (IndexRead<?>) previousView).start();
     }
 
     /** Returns the approximate heap size of the active and the frozen memory table: zero if both are empty. */

@@ -25,10 +25,17 @@ final class IndexRead<T> implements IndexView {
     /** The reads of the attempt that came furthest. */
     private List<Runnable> furthestReads = List.of();
 
-    IndexRead(Index index, Function<IndexView, T> reader) {
+    IndexRead(Index index, Function<IndexView, T> reader, @Nullable IndexRead<?> predecessor) {
         this.index = index;
         this.reader = reader;
-        this.extents = new PinnedExtents(index);
+        this.extents =
+                predecessor == null || predecessor.extents.isFull() ? new PinnedExtents(index) : predecessor.extents;
+        if (predecessor != null && extents == predecessor.extents) {
+            attemptReads = new ArrayList<>();
+            furthestReads = predecessor.attemptReads == null ? List.of() : predecessor.attemptReads;
+            // Its reads would retain all earlier predecessors.
+            predecessor.furthestReads = List.of();
+        }
     }
 
     CompletableFuture<T> start() {

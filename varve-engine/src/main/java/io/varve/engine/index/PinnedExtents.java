@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The extents that one {@link Index#read} call has used since its first miss, which stay available to it even if the cache evicts them. */
 final class PinnedExtents {
+    private static final int MAX_INHERITED_EXTENTS = 2048;
+
     private final Index index;
     private final Map<Extent, byte[]> contents = new HashMap<>();
     private final List<CompletableFuture<?>> loads = new ArrayList<>();
@@ -51,6 +53,11 @@ final class PinnedExtents {
                     // A section that a merge has replaced may have been deleted, and the next attempt does not read it.
                     return null;
                 }));
+    }
+
+    /** Returns whether these are too many extents to pass to a later read. */
+    boolean isFull() {
+        return contents.size() > MAX_INHERITED_EXTENTS;
     }
 
     boolean hasStartedLoads() {

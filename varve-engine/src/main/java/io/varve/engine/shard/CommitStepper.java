@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.engine.index.IndexView;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the steps of large commits, and holds the other commits of their databases meanwhile. Safety does not depend on
@@ -22,7 +24,7 @@ final class CommitStepper {
     /** About one step for each segment, so that no segment is much slower to write than usual. */
     private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private record ActiveCommit(Request request, List<Runnable> waiters) {}
+    private record ActiveCommit(Request request, List<Runnable> waiters, IndexView lastView) {}
 
     private final EventLoop eventLoop;
     private final Function<Request, CompletableFuture<Response>> evaluator;
@@ -52,17 +54,29 @@ final class CommitStepper {
         return ready.thenCompose(evaluator);
     }
 
-    CompletableFuture<Response> scheduleNextStep(Request request) {
+    /** Returns the view of the previous step of {@code request}. Other commits would wait while it loaded those pages again. */
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable
+    IndexView findPreviousView(Request request) {
+        ActiveCommit active = commitsByDatabase.get(request.getDatabase());
+        return active != null && active.request() == request ? active.lastView() : null;
+    }
+
+    CompletableFuture<Response> scheduleNextStep(Request request, IndexView view) {
         CompletableFuture<Request> ready = new CompletableFuture<>();
         completeAfterInterval(request, ready);
         CompletableFuture<Response> response = ready.thenCompose(evaluator);
-        ActiveCommit active = new ActiveCommit(request, new ArrayList<>());
-        if (commitsByDatabase.putIfAbsent(request.getDatabase(), active) != null) {
+        ActiveCommit previous = commitsByDatabase.get(request.getDatabase());
+        List<Runnable> waiters = previous == null ? new ArrayList<>() : previous.waiters();
+        commitsByDatabase.put(
+                request.getDatabase(),
+                new ActiveCommit(previous == null ? request : previous.request(), waiters, view));
+        if (previous != null) {
             return response;
         }
         return response.whenComplete((result, error) -> {
             commitsByDatabase.remove(request.getDatabase());
-            active.waiters().forEach(eventLoop::execute);
+            waiters.forEach(eventLoop::execute);
         });
     }
 

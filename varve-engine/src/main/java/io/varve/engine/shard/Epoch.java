@@ -86,10 +86,16 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         });
     }
 
-    /** Runs {@code reader} once its pages are cached, unless the epoch has ended by then. */
     <T> CompletableFuture<T> readState(Function<IndexView, CompletableFuture<T>> reader) {
-        CompletableFuture<CompletableFuture<T>> read =
-                index.read(view -> endCause == null ? reader.apply(view) : CompletableFuture.<T>failedFuture(endCause));
+        return readState(reader, null);
+    }
+
+    /** Runs {@code reader} once its pages are cached, unless the epoch has ended by then. */
+    <T> CompletableFuture<T> readState(
+            Function<IndexView, CompletableFuture<T>> reader, @Nullable IndexView previousView) {
+        CompletableFuture<CompletableFuture<T>> read = index.read(
+                view -> endCause == null ? reader.apply(view) : CompletableFuture.<T>failedFuture(endCause),
+                previousView);
         return read.isDone() && !read.isCompletedExceptionally() ? read.join() : read.thenCompose(Function.identity());
     }
 

@@ -110,7 +110,7 @@ final class Leader {
     }
 
     private CompletableFuture<Response> evaluateMutation(Request request) {
-        return epoch.readState(view -> evaluateRequest(view, request, true));
+        return epoch.readState(view -> evaluateRequest(view, request, true), commitStepper.findPreviousView(request));
     }
 
     private void applyDecision(Request request, Decision decision) {
@@ -150,7 +150,7 @@ final class Leader {
             response = Operations.decideMutation(decision, request);
         } catch (IncompleteCommitException e) {
             applyDecision(request, decision);
-            return commitStepper.scheduleNextStep(request);
+            return commitStepper.scheduleNextStep(request, view);
         }
         applyDecision(request, decision);
         watchers.notifyWaiters(request.getDatabase());
