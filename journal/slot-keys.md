@@ -45,9 +45,9 @@ duplicates are deleted before the checkpoint, or copies are searched in ascendin
 
 Three in five simulation seeds now have lasting conflicts. 3,000 seeds had 16,426 takeovers, which passed 2,738 seals of several keys and 1,251
 segments beside a seal, with no safety violation. One seed timed out after healing, on a thrashing 16 KiB index cache.
-`MultiKeySlotTest` detects four new rule mutations.
+Another 2,000 seeds on later code all passed. `MultiKeySlotTest` detects four new rule mutations, and 100 seeds detect three of them.
 
-It also found that **no node could start on such a store**: the start-up probe sent its two refused writes to one key together,
+That test also found that **no node could start on such a store**: the start-up probe sent its two refused writes to one key together,
 and took the 409 as inconclusive every time. The benchmark had missed it by injecting the fault after start-up.
 
 ## Results
@@ -78,4 +78,10 @@ Real processes on 32 cores, scaled blocks, three alternating runs each, as media
 
 Segments are stored three times until the first sweep after their checkpoint, about 20 s. A takeover has the same two sequential round
 trips, but writes three times as many seals and waits for the slowest of three. A block whose first key lacks the segment costs up to two more reads
-on each cache miss.
+on each cache miss. Seals and root swaps still cannot be hedged, so failover is slower. These are the longest write stalls of single
+scaled runs on a busy machine: `bin/varve bench failover --rate 5000 --shards 8 --databases 2000 --warmup 10s --duration 30s`.
+
+| Overlapping writes | SIGTERM | SIGKILL | SIGSTOP | Load average |
+|---|---|---|---|---|
+| Accepted | 143 ms | 300 ms | 636 ms | 22 |
+| Refused | 162 ms | 395 ms, above the target of 350 | 623 ms | 37 |
