@@ -218,6 +218,19 @@ class ImportCommandTest extends TableCommandTestBase {
                 .contains("column '" + column + "'", "cannot hold '0.5'");
     }
 
+    @Test
+    void storesAParquetColumnWithoutATypeAsText() throws IOException {
+        Path file = directory.resolve("t.parquet");
+        try (SqlSession session = SqlSession.openAsync().join()) {
+            session.execute("COPY (SELECT 1 AS id, NULL AS note) TO '" + file + "'");
+        }
+
+        runJson("import", database, "t", file).assertExitCode(0);
+        importText("t", "t.csv", "id,note\n2,x\n").assertExitCode(0);
+
+        assertThat(queryRows("FROM t")).isEqualTo("[[1,null],[2,'x']]");
+    }
+
     private static String formatIds(int count) {
         return IntStream.range(0, count).mapToObj(id -> "[" + id + "]").collect(Collectors.joining(",", "[", "]"));
     }

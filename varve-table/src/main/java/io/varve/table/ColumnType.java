@@ -16,6 +16,9 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
  * mapping here, such as {@code JSON}, {@code UUID} or {@code INTEGER[]}, is stored as its SQL text.
  */
 public record ColumnType(String name) {
+    /** What Parquet and Arrow files declare for a column that has only nulls. */
+    public static final ColumnType NULL = new ColumnType("\"NULL\"");
+
     public static final ColumnType BOOLEAN = new ColumnType("BOOLEAN");
     public static final ColumnType BIGINT = new ColumnType("BIGINT");
     public static final ColumnType DOUBLE = new ColumnType("DOUBLE");

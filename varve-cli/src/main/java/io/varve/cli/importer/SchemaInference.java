@@ -38,7 +38,7 @@ final class SchemaInference {
                 }
                 fileTypes
                         .computeIfAbsent(column.name(), name -> new HashSet<>())
-                        .add(Optional.ofNullable(column.type()));
+                        .add(Optional.ofNullable(column.type()).filter(type -> !type.equals(ColumnType.NULL)));
             }
         }
         fileTypes.forEach((name, types) -> {

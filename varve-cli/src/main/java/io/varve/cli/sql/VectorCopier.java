@@ -65,7 +65,7 @@ final class VectorCopier {
             return "unhex(" + name + ") AS " + name;
         }
         // The type comes from the store, so it is passed as a string and never as SQL.
-        return column.type().isTextEncoded()
+        return column.type().isTextEncoded() && !column.type().equals(ColumnType.NULL)
                 ? "cast_to_type(%s, %s) AS %s"
                         .formatted(name, SqlText.formatTypedNull(column.type().name()), name)
                 : name;
