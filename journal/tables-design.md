@@ -28,7 +28,7 @@ file saved with all text quoted and no byte order mark keeps its blank rows, as 
 
 A registered Arrow stream can be read once and gets no projection, which rules out self-joins. A Java table function has both, but no
 filters and no nested types. So pruning reads the syntax tree, and types without a fixed layout are stored as SQL text. The function
-copies whole buffers through two private fields of the driver, which an upgrade must recheck. A wrong guess: the driver's vectors start
+copies whole buffers through three private fields and one private method of the driver, which an upgrade must recheck. A wrong guess: the driver's vectors start
 as all null, not all valid.
 
 ## Replays compare blocks
