@@ -1,7 +1,5 @@
 package io.varve.bench.load;
 
-import io.varve.protocol.runtime.Environment;
-import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.report.Report;
@@ -9,7 +7,9 @@ import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
 import java.io.IOException;
 import java.util.List;
@@ -58,7 +58,8 @@ public final class ClientDriver implements Driver {
 
     public static void main(String[] arguments) throws IOException {
         // Each client has its own connections. With its own threads too, 10,000 would exceed a machine's process ids.
-        Environment environment = new SystemEnvironment("varve-client", 1, Runtime.getRuntime().availableProcessors());
+        Environment environment =
+                new SystemEnvironment("varve-client", 1, Runtime.getRuntime().availableProcessors());
         Worker.runProcess((endpoints, spec) -> new ClientDriver(
                 Stream.generate(() -> connectClient(endpoints, environment))
                         .limit(spec.clientsPerWorker())
@@ -71,7 +72,8 @@ public final class ClientDriver implements Driver {
         VarveClient client = VarveClient.builder()
                 .endpoints(endpoints)
                 .credentials(Credentials.fromEnvironment())
-                .environment(environment).callbackExecutor(Runnable::run)
+                .environment(environment)
+                .callbackExecutor(Runnable::run)
                 .build();
         client.getClusterStatus();
         return client;
