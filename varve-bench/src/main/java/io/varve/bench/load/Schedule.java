@@ -14,9 +14,10 @@ final class Schedule {
         double meanGapMicros = 1e6 * spec.workerCount() / traffic.getOperationsPerSecond();
         OperationLog log = new OperationLog();
         double steadyMicros = 0;
+        long micros = 0;
         while (true) {
-            steadyMicros += random.nextExponential() * meanGapMicros;
-            long micros = applyRamp(steadyMicros, spec.window().startMicros() / 2.0);
+            steadyMicros += random.nextExponential() * meanGapMicros / spec.getRateFactor(micros);
+            micros = applyRamp(steadyMicros, spec.window().startMicros() / 2.0);
             if (micros >= spec.window().endMicros()) {
                 return log;
             }

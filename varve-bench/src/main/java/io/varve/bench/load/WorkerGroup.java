@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -96,7 +97,8 @@ public final class WorkerGroup implements AutoCloseable {
     private static List<String> createJvmOptions(LoadSpec spec) {
         Traffic traffic = spec.traffic();
         double requestBytes = traffic.blockSizes().getMeanBytes() + LoadGenerator.REQUEST_OVERHEAD_BYTES;
-        long bytesPerSecond = (long) (traffic.commitsPerSecond() * requestBytes / spec.workerCount());
+        long bytesPerSecond = (long)
+                (Collections.max(spec.rateFactors()) * traffic.commitsPerSecond() * requestBytes / spec.workerCount());
         long heapMib = Math.min(4096, 192 + spec.clientsPerWorker() / 4 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
         // Without a limit, each of many JVMs sizes its thread pools for the whole machine.
         int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / spec.workerCount());

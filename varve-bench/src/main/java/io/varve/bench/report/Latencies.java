@@ -21,7 +21,7 @@ public final class Latencies {
     private final Histogram micros = new Histogram(3);
 
     /** Records the time from the schedule to the success. A conflict is left out; any other result is infinite. */
-    void recordOperation(LoggedOperation operation) {
+    public void recordOperation(LoggedOperation operation) {
         if (operation.getResult() == Result.SUCCEEDED) {
             recordMicros(operation.getCompletionMicros() - operation.getScheduledMicros());
         } else if (operation.getResult() != Result.CONFLICT) {
