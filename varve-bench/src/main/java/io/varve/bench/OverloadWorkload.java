@@ -41,28 +41,35 @@ final class OverloadWorkload extends Workload {
             description = "commits (1 KiB), blocks (64 KiB), readers or store. Default: all.")
     private List<Part> parts = List.of(Part.values());
 
-    @Option(
-            names = "--cpus",
-            paramLabel = "N",
-            description = "CPUs that all nodes share in commits and blocks. Default: 1.")
+    @Option(names = "--cpus", paramLabel = "N", description = "CPUs of each node in commits and blocks. Default: 1.")
     private int cpuCount = 1;
 
     @Override
     Report createReport(BenchOptions options) throws IOException {
         checkArgument(
                 !options.hasEndpoints(), "overload impairs only a cluster that it started, and excludes --endpoints");
-        checkArgument(cpuCount >= 1 && cpuCount <= CORE_COUNT, "--cpus is %s; expected 1 to %s", cpuCount, CORE_COUNT);
+        long totalCpuCount = (long) cpuCount * options.getNodeCount();
+        checkArgument(
+                cpuCount >= 1 && totalCpuCount <= CORE_COUNT,
+                "--cpus times --nodes is %s; expected 1 to %s",
+                totalCpuCount,
+                CORE_COUNT);
         if (parts.size() > 1 || !options.hasRate()) {
             options.checkRepeatable("--rate and one of --parts");
         }
         Report report = new Report();
         long violationCount = 0;
         for (Part part : parts) {
+            options.setNodeCpuCount(part == Part.COMMITS || part == Part.BLOCKS ? cpuCount : 0);
             Report result = switch (part) {
                 case COMMITS ->
-                    runSurge(options, Traffic.ofAppends(5000 * cpuCount, DATABASE_COUNT, BlockSizes.ofFixed(1 << 10)));
+                    runSurge(
+                            options,
+                            Traffic.ofAppends(6000.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(1 << 10)));
                 case BLOCKS ->
-                    runSurge(options, Traffic.ofAppends(600 * cpuCount, DATABASE_COUNT, BlockSizes.ofFixed(64 << 10)));
+                    runSurge(
+                            options,
+                            Traffic.ofAppends(500.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(64 << 10)));
                 case READERS ->
                     runBesideFleet(options, StalledReaderScenario.DURATION_SECONDS, StalledReaderScenario::new);
                 case STORE -> runBesideFleet(options, StoreFaultScenario.DURATION_SECONDS, StoreFaultScenario::new);

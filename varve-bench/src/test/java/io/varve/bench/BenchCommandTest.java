@@ -114,6 +114,7 @@ class BenchCommandTest {
         "aged --versions 5, expected 10000 to",
         "index --blocks 5, multiple of 1000000",
         "read --scan-mib 0, expected 32 to",
+        "overload --cpus 0, --cpus times --nodes is 0",
         "failover --duration 2s, at least 9 s",
         "hot --nodes 2 --endpoints unused, exclude --endpoints"
     })

@@ -14,7 +14,9 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -43,6 +45,8 @@ final class Dispatcher {
     private final StagingBudget stagingBudget;
     private final LogPositionFetcher logPositionFetcher;
     private final ClientCounters.Recorder counters = new ClientCounters.Recorder();
+    private final ShardMap shardMap;
+    private final Map<Integer, Throttle> throttles = new ConcurrentHashMap<>();
     private final AtomicLong pendingBytes = new AtomicLong();
     // Guarded by this.
     private @Nullable RetryLoop discovery;
@@ -51,7 +55,7 @@ final class Dispatcher {
         this.options = options;
         this.environment = environment;
         this.callbackExecutor = callbackExecutor;
-        ShardMap shardMap = new ShardMap(options.endpoints());
+        shardMap = new ShardMap(options.endpoints());
         EventLoop eventLoop = environment.newEventLoop();
         poller = new Poller(environment);
         router = new Router(shardMap, transport, options.readFallback(), poller, eventLoop);
@@ -131,6 +135,23 @@ final class Dispatcher {
 
     RetryLoop newRetryLoop(Request request, long deadlineNanos) {
         return new RetryLoop(this, router, retryPolicy, request, deadlineNanos);
+    }
+
+    /** Returns the throttle of the request's shard, or null unless it is a mutation without reserved capacity. */
+    @Nullable
+    Throttle findThrottle(Request request) {
+        if (Requests.getKind(request) != Requests.Kind.MUTATION || Requests.hasReservedCapacity(request)) {
+            return null;
+        }
+        return throttles.computeIfAbsent(shardMap.getShard(request), shard -> new Throttle(poller));
+    }
+
+    /** Observes the response to one attempt of {@code request}. */
+    void recordAttempt(Request request, Response response) {
+        Throttle throttle = Failures.hasCode(response, FailureCode.OVERLOADED) ? findThrottle(request) : null;
+        if (throttle != null) {
+            throttle.recordRefusal(response.getFailure());
+        }
     }
 
     CompletableFuture<Response> fetchLogPosition(String database) {

@@ -153,11 +153,22 @@ final class MutationOperation implements Call.Operation, Poller.Task {
             reason = abortReason;
         }
         step.getResponse().thenAccept(result -> handler.accept(result, step.hasDoubtfulAttempt()));
-        if (reason == null) {
+        Throttle throttle = dispatcher.findThrottle(stepRequest);
+        if (reason != null) {
+            step.abort(reason);
+        } else if (throttle == null) {
             step.start();
         } else {
-            step.abort(reason);
+            throttle.startStep(step, mayFailEarly(), deadlineNanos);
         }
+    }
+
+    /** With a key or a caller's id, an early failure would be uncertain (R11). In a transaction, it would waste work. */
+    private boolean mayFailEarly() {
+        return !hasKey
+                && !hasCallerId
+                && request.hasCommit()
+                && !request.getCommit().hasTransaction();
     }
 
     private void completeAsUncertain(Failure failure) {

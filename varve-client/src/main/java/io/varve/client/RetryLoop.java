@@ -202,6 +202,7 @@ final class RetryLoop implements Poller.Task {
     }
 
     private void handleResponse(Attempt attempt, Response result) {
+        dispatcher.recordAttempt(request, result);
         long nowNanos = dispatcher.getPoller().getTimeNanos();
         if (recordResponse(attempt, result, nowNanos)) {
             finish(result);

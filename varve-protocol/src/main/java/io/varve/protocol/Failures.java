@@ -7,6 +7,7 @@ import io.varve.protocol.v1.Response;
 /** Builds failure responses. */
 public final class Failures {
     private static final int CODES_PER_CLASS = 100;
+    private static final int OVERLOAD_RETRY_DELAY_MILLIS = 100;
 
     private Failures() {}
 
@@ -24,6 +25,11 @@ public final class Failures {
 
     public static Response newResponse(Failure.Builder failure) {
         return Response.newBuilder().setFailure(failure).build();
+    }
+
+    /** Returns a refusal for overload, with a retry delay. */
+    public static Response newOverloadResponse(String message) {
+        return newResponse(newFailure(FailureCode.OVERLOADED, message).setRetryDelayMs(OVERLOAD_RETRY_DELAY_MILLIS));
     }
 
     public static boolean hasCode(Response response, FailureCode code) {

@@ -17,6 +17,7 @@ import io.varve.server.http.HttpServer;
 import io.varve.server.http.JsonApi;
 import io.varve.server.monitoring.NodeMonitor;
 import io.varve.server.rpc.GuardedHandler;
+import io.varve.server.rpc.ResponseBudget;
 import io.varve.server.rpc.RpcServer;
 import io.varve.server.security.Authorizer;
 import io.varve.server.security.SecurityConfig;
@@ -65,7 +66,7 @@ public final class NodeServer implements AutoCloseable {
         securityConfig.checkListenAddress(addresses.http());
         NodeServer server = new NodeServer(securityConfig.peerCredentials());
         try {
-            server.bindAddresses(addresses, securityConfig);
+            server.bindAddresses(addresses, securityConfig, new ResponseBudget(options.pendingRequestBytes()));
             if (!securityConfig.peerCredentials().equals(Credentials.NONE)) {
                 server.verifyOwnCredentials();
             }
@@ -77,18 +78,25 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
-    private synchronized void bindAddresses(NodeAddresses addresses, SecurityConfig securityConfig) {
+    private synchronized void bindAddresses(
+            NodeAddresses addresses, SecurityConfig securityConfig, ResponseBudget budget) {
+        monitor.observeResponseBudget(budget);
         security = ServerSecurity.open(securityConfig);
-        rpcServer = RpcServer.start(addresses.rpc(), handler, security);
+        rpcServer = RpcServer.start(addresses.rpc(), handler, security, budget);
         address = addresses.formatRpcAddress(rpcServer.getPort());
-        httpServer = HttpServer.start(addresses.http(), addresses.getHttpHost(), createRoutes(), security);
+        httpServer =
+                HttpServer.start(addresses.http(), addresses.getHttpHost(), createRoutes(budget), security, budget);
         httpAddress = addresses.formatHttpAddress(httpServer.getPort());
     }
 
-    private HttpRoutes createRoutes() {
+    private HttpRoutes createRoutes(ResponseBudget budget) {
         HttpRoutes routes = new HttpRoutes();
         Authorizer authorizer = new Authorizer(handler);
-        new JsonApi(authorizer, environment.getBackgroundExecutor()).addRoutes(routes);
+        new JsonApi(
+                        authorizer,
+                        environment.getBackgroundExecutor(),
+                        read -> handler.reportRefusal(read, budget.getRefusal()))
+                .addRoutes(routes);
         monitor.addRoutes(routes, environment.getBackgroundExecutor());
         return routes;
     }

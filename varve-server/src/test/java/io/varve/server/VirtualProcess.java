@@ -45,6 +45,9 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     boolean isStoreReachable = true;
     CompletableFuture<Void> warmUp = CompletableFuture.completedFuture(null);
 
+    /** The CPU time of each task that is submitted to an event loop. Each loop has its own CPU. */
+    long taskNanos;
+
     private final VirtualCluster cluster;
     private final VirtualEnvironment environment;
     private final List<Runnable> deferredTasks = new ArrayList<>();
@@ -218,7 +221,20 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
 
     @Override
     public EventLoop newEventLoop() {
-        return this;
+        return new EventLoop() {
+            private long idleNanos;
+
+            @Override
+            public void execute(Runnable task) {
+                idleNanos = Math.max(idleNanos, environment.nanoTime()) + taskNanos;
+                schedule(idleNanos - environment.nanoTime(), task);
+            }
+
+            @Override
+            public Cancellable schedule(long delayNanos, Runnable task) {
+                return VirtualProcess.this.schedule(delayNanos, task);
+            }
+        };
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 
-/** Restricts running nodes to a few CPUs, so that one machine can offer a multiple of their capacity. Needs Linux. */
+/** Restricts each running node to a few CPUs of its own, so that one machine can offer a multiple of their capacity. Needs Linux. */
 final class CpuAffinity {
     private static final long SETTLING_MICROS = 3_000_000;
 
@@ -19,11 +19,13 @@ final class CpuAffinity {
     /** Waits until the warm-up has almost ended, because the compiler would otherwise need minutes. */
     static void restrictNodes(Deployment deployment, RunClock clock, Window window, int cpuCount) {
         clock.waitUntil(window.startMicros() - SETTLING_MICROS);
+        int firstCpu = 0;
         for (ServerProcess node : deployment.findLocalCluster().orElseThrow().getNodes()) {
             String pid = Long.toString(node.getProcess().getPid());
+            String cpus = firstCpu + "-" + (firstCpu + cpuCount - 1);
+            firstCpu += cpuCount;
             try {
-                Process process = new ProcessBuilder(
-                                "taskset", "--all-tasks", "--pid", "--cpu-list", "0-" + (cpuCount - 1), pid)
+                Process process = new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", cpus, pid)
                         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                         .start();
                 String errors = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);

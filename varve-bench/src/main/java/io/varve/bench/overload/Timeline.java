@@ -41,7 +41,7 @@ final class Timeline {
     }
 
     /** Returns the seconds from {@code startSecond} until latency stays recovered up to {@code endSecond}. */
-    long findRecoverySeconds(int startSecond, int endSecond, double baselineP99Millis) {
+    int findRecoverySeconds(int startSecond, int endSecond, double baselineP99Millis) {
         int second = endSecond;
         while (second > startSecond
                 && latencies.get(second - 1).getMillis(99) <= RECOVERED_P99_FACTOR * baselineP99Millis) {

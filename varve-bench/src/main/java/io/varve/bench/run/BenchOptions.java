@@ -29,6 +29,8 @@ import picocli.CommandLine.Option;
 
 /** The options of every workload. */
 public final class BenchOptions {
+    private static final String CPU_COUNT_OPTION = "-XX:ActiveProcessorCount=";
+
     @Option(
             names = "--duration",
             scope = INHERIT,
@@ -179,6 +181,18 @@ public final class BenchOptions {
     /** Fixes the heap size of the benchmark's own nodes. {@code --node-jvm-option} overrides it. */
     public void setNodeHeapMib(int heapMib) {
         cluster.nodeJvmOptions.addAll(0, List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
+    }
+
+    /** Sizes the thread pools of the benchmark's own nodes for {@code cpuCount} CPUs, or for the machine if it is 0. */
+    public void setNodeCpuCount(int cpuCount) {
+        cluster.nodeJvmOptions.removeIf(option -> option.startsWith(CPU_COUNT_OPTION));
+        if (cpuCount > 0) {
+            cluster.nodeJvmOptions.add(CPU_COUNT_OPTION + cpuCount);
+        }
+    }
+
+    public int getNodeCount() {
+        return cluster.nodeCount;
     }
 
     /** Refuses options that can apply to only one run, for a workload that makes several unless {@code remedy} is given. */

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Groups a leader's records into segments, pipelines their writes and reports durability in slot order (R3). */
@@ -29,6 +30,9 @@ public final class LogWriter {
         /** A segment can never become durable, usually because another writer has its slot. */
         void onWriteFailed(String reason);
     }
+
+    /** For this long after most store requests have failed, only a full segment joins one that is in flight. */
+    private static final long SERIAL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final SegmentPacer pacer;
     private final ShardLog log;
@@ -177,7 +181,8 @@ public final class LogWriter {
         }
         if (SegmentPacer.isFull(open.getSize())) {
             cutSegment();
-        } else if (cutTimer == null) {
+        } else if (cutTimer == null
+                && (inFlight.isEmpty() || !log.store().getRetryBudget().wasExhaustedWithin(SERIAL_PERIOD_NANOS))) {
             long delayNanos = pacer.getCutDelayNanos(inFlight.size(), environment.nanoTime());
             cutTimer = log.store().getEventLoop().schedule(delayNanos, this::cutSegment);
         }

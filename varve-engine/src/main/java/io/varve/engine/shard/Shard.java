@@ -56,6 +56,7 @@ public final class Shard {
     private final ShardContext context;
     private final ShardListener listener;
     private final EventLoop eventLoop;
+    private final RequestQueue requestQueue;
     private final ShardLog log;
     private final LogReplica replica;
 
@@ -73,6 +74,7 @@ public final class Shard {
         this.context = context;
         this.listener = listener;
         this.eventLoop = context.store().getEnvironment().newEventLoop();
+        this.requestQueue = new RequestQueue(context, shard, eventLoop, this::dispatchRequest);
         this.log = new ShardLog(context.store().newChild(eventLoop), shard);
         this.replica = new LogReplica(log, context.indexCache());
     }
@@ -89,9 +91,12 @@ public final class Shard {
                         .build());
             }
         }
-        CompletableFuture<Response> reply = new CompletableFuture<>();
-        eventLoop.execute(() -> dispatchRequest(request, reply));
-        return reply;
+        return requestQueue.submitRequest(request);
+    }
+
+    /** Returns a refusal if too many requests wait for the event loop. A caller asks before it works on a request. */
+    public @Nullable Response findOverloadRefusal(Request request) {
+        return requestQueue.findRefusal(request);
     }
 
     /** Answers a validated read from the store alone. The answer includes every commit acknowledged before the call. */

@@ -29,6 +29,7 @@ public final class StoreClient implements AutoCloseable {
     private final Environment environment;
     private final EventLoop eventLoop;
     private final HedgePolicy hedgePolicy;
+    private final RetryBudget retryBudget;
     private final @Nullable StoreClient parent;
     private volatile boolean isClosed;
 
@@ -48,6 +49,7 @@ public final class StoreClient implements AutoCloseable {
         this.environment = environment;
         this.eventLoop = eventLoop;
         this.hedgePolicy = hedgePolicy;
+        this.retryBudget = parent == null ? new RetryBudget(environment, eventLoop) : parent.retryBudget;
         this.parent = parent;
     }
 
@@ -183,6 +185,10 @@ public final class StoreClient implements AutoCloseable {
 
     public HedgePolicy getHedgePolicy() {
         return hedgePolicy;
+    }
+
+    public RetryBudget getRetryBudget() {
+        return retryBudget;
     }
 
     public boolean isClosed() {

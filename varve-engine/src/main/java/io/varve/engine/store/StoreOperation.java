@@ -64,6 +64,7 @@ abstract class StoreOperation<T> {
         timer.cancel();
         if (result.complete(value)) {
             client.getHedgePolicy().recordCompletion(requestClass);
+            client.getRetryBudget().recordSuccess();
         }
     }
 
@@ -82,7 +83,11 @@ abstract class StoreOperation<T> {
             return;
         }
         long backoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
-        setTimer(client.getEnvironment().getRandom().nextLong(backoffNanos / 2, backoffNanos), this::startAttempt);
+        setTimer(client.getEnvironment().getRandom().nextLong(backoffNanos / 2, backoffNanos), this::submitRetry);
+    }
+
+    private void submitRetry() {
+        client.getRetryBudget().submitRetry(() -> client.getEventLoop().execute(this::startAttempt));
     }
 
     private void startAttempt() {

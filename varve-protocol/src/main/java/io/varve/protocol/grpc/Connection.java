@@ -10,10 +10,12 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.varve.protocol.LoadShedder;
 import io.varve.protocol.Transport;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.RequestBatch;
+import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -54,6 +57,7 @@ final class Connection {
     private final Consumer<Connection> idleListener;
     private final Queue<PendingCall> unsentCalls = new ConcurrentLinkedQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
+    private final LoadShedder shedder;
     private final FlushScheduler flushScheduler;
     /** No pending call expires before this time, so most sweeps visit no call. */
     private final AtomicLong earliestDeadlineNanos = new AtomicLong(System.nanoTime());
@@ -83,6 +87,7 @@ final class Connection {
         this.method = method;
         this.eventLoop = eventLoop;
         this.idleListener = idleListener;
+        shedder = new LoadShedder("The send queue for " + address, LoadShedder.LOCAL_TARGET_NANOS);
         flushScheduler = new FlushScheduler(
                 eventLoop,
                 this::flushCalls,
@@ -102,7 +107,12 @@ final class Connection {
                     "Send queue for " + address + " holds " + queuedBytes + " bytes; the limit is " + MAX_QUEUED_BYTES);
             return true;
         }
-        unsentBytes.addAndGet(getQueuedSize(call));
+        Response refusal = shedder.findRefusal(call.request, queuedBytes, ThreadLocalRandom::current);
+        if (refusal != null) {
+            call.complete(refusal);
+            return true;
+        }
+        call.queuedBytes = unsentBytes.addAndGet(getQueuedSize(call));
         unsentCalls.add(call);
         recordDeadline(call);
         if (isClosed) {
@@ -141,9 +151,11 @@ final class Connection {
 
     private OutgoingBatch takeBatch() {
         OutgoingBatch batch = new OutgoingBatch(nextCallId);
+        long nowNanos = System.nanoTime();
         long batchBytes = 0;
         PendingCall call;
         while (batchBytes < GrpcSettings.TARGET_BATCH_BYTES && (call = unsentCalls.poll()) != null) {
+            shedder.recordDelay(call.startNanos, call.queuedBytes, nowNanos);
             if (call.isObsolete) {
                 call.complete(Transport.CANCELLED);
             } else {

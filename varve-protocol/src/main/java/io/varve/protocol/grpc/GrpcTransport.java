@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GrpcTransport implements Transport {
     private enum TrafficClass {
-        /** Probes, whose delay would be mistaken for a node failure. */
+        /** Probes, whose delay would be mistaken for a node failure, and requests with reserved capacity. */
         CONTROL,
         /** Updates for a standby, which would read the store if they arrived out of order. */
         REPLICATION,
@@ -177,6 +177,9 @@ public final class GrpcTransport implements Transport {
     private static TrafficClass classifyRequest(Request request) {
         if (Requests.getKind(request) == Requests.Kind.NODE) {
             return request.getPeer().hasStandbyUpdate() ? TrafficClass.REPLICATION : TrafficClass.CONTROL;
+        }
+        if (Requests.hasReservedCapacity(request)) {
+            return TrafficClass.CONTROL;
         }
         return returnsBlock(request) || request.getSerializedSize() > MAX_SMALL_REQUEST_BYTES
                 ? TrafficClass.BULK

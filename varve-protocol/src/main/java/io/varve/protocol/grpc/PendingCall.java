@@ -18,15 +18,19 @@ final class PendingCall extends CompletableFuture<Response> {
 
     final int requestSize;
     final Request request;
+    final long startNanos = System.nanoTime();
     final long deadlineNanos;
     volatile boolean isObsolete;
+
+    /** The size of the send queue just after this call joined it. */
+    long queuedBytes;
 
     PendingCall(Request request, long timeoutNanos) {
         // The sender has the request's objects in its CPU cache, and the one network thread does not.
         requestSize = request.getSerializedSize();
         encodedRequest = requestSize <= MAX_ENCODED_BYTES ? request.toByteArray() : null;
         this.request = request;
-        deadlineNanos = System.nanoTime() + timeoutNanos;
+        deadlineNanos = startNanos + timeoutNanos;
     }
 
     boolean isExpired(long nowNanos) {

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.varve.server.http.HttpAdmission.AdmittedRequest;
 import io.varve.server.routing.ErrorResponses;
+import io.varve.server.rpc.ResponseBudget;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -40,6 +41,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
 
     private final HttpAdmission admission;
     private final Semaphore freeBytes;
+    private final ResponseBudget responseBudget;
     private final ByteString.Output body = ByteString.newOutput();
     private MemoryReservation reservation;
     /** The request whose body is arriving. */
@@ -49,10 +51,11 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     private boolean isKeepAlive;
     private boolean isRefused;
 
-    HttpConnectionHandler(HttpAdmission admission, Semaphore freeBytes) {
+    HttpConnectionHandler(HttpAdmission admission, Semaphore freeBytes, ResponseBudget responseBudget) {
+        this.responseBudget = responseBudget;
         this.admission = admission;
         this.freeBytes = freeBytes;
-        reservation = new MemoryReservation(freeBytes);
+        reservation = new MemoryReservation(freeBytes, responseBudget);
     }
 
     @Override
@@ -107,7 +110,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     private void startRequest(ChannelHandlerContext context, HttpRequest request) throws HttpRefusalException {
         restartTimeout(context);
         isKeepAlive = HttpUtil.isKeepAlive(request);
-        reservation = new MemoryReservation(freeBytes);
+        reservation = new MemoryReservation(freeBytes, responseBudget);
         InetSocketAddress localAddress = (InetSocketAddress) context.channel().localAddress();
         admitted = admission.admitRequest(request, localAddress.getAddress().isLoopbackAddress());
         long size =
@@ -146,7 +149,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
                 request.accept(),
                 body.toByteString(),
                 request.grant(),
-                reservation::tryReserveBytes);
+                reservation::tryReserveResponseBytes);
         admitted = null;
         body.reset();
         CompletableFuture.completedFuture(call)
@@ -157,7 +160,9 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
 
     private void writeReply(ChannelHandlerContext context, HttpReply reply) {
         restartTimeout(context);
+        Future<?> stallTimer = responseBudget.startStallTimer(context.executor(), context::close);
         context.writeAndFlush(encodeReply(reply, isKeepAlive)).addListener(write -> {
+            stallTimer.cancel(false);
             reservation.releaseBytes();
             if (isKeepAlive && write.isSuccess()) {
                 context.channel().config().setAutoRead(true);

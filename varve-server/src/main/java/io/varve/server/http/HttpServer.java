@@ -13,6 +13,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.varve.server.rpc.ResponseBudget;
 import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,19 +36,26 @@ public final class HttpServer implements AutoCloseable {
     private final Semaphore freeConnections = new Semaphore(MAX_CONNECTION_COUNT);
     private final Semaphore freeBytes = new Semaphore(MemoryReservation.MAX_TOTAL_BYTES);
     private final HttpAdmission admission;
+    private final ResponseBudget responseBudget;
     private final @Nullable SslContext tls;
     private int port;
 
-    private HttpServer(HttpAdmission admission, @Nullable SslContext tls) {
+    private HttpServer(HttpAdmission admission, ResponseBudget responseBudget, @Nullable SslContext tls) {
+        this.responseBudget = responseBudget;
         this.admission = admission;
         this.tls = tls;
     }
 
     /** Listens on {@code address}, whose advertised name is {@code ownHost}, or throws {@link UncheckedIOException}. */
     public static HttpServer start(
-            InetSocketAddress address, String ownHost, HttpRoutes routes, ServerSecurity security) {
+            InetSocketAddress address,
+            String ownHost,
+            HttpRoutes routes,
+            ServerSecurity security,
+            ResponseBudget responseBudget) {
         HttpServer server = new HttpServer(
                 new HttpAdmission(routes, security.getAuthenticator(), ownHost),
+                responseBudget,
                 security.findKeyManager().map(HttpServer::createTlsContext).orElse(null));
         server.bindAddress(address);
         return server;
@@ -99,7 +107,7 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpServerCodec(),
                         new FlowControlHandler(),
-                        new HttpConnectionHandler(admission, freeBytes));
+                        new HttpConnectionHandler(admission, freeBytes, responseBudget));
     }
 
     public int getPort() {

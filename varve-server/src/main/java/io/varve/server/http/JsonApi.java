@@ -12,6 +12,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.server.security.Authorizer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/execute} and, for each operation of Request, {@code POST /v1/<operation>}. */
@@ -21,11 +22,13 @@ public final class JsonApi {
 
     private final Authorizer authorizer;
     private final Executor executor;
+    private final Function<Request, Response> readRefuser;
     /** Parses large bodies one at a time, because a JSON tree can be 100 times the size of its text. */
     private final Executor largeBodyExecutor;
 
-    /** {@code executor} parses, prints and decompresses, which can take too long for a network thread. */
-    public JsonApi(Authorizer authorizer, Executor executor) {
+    /** {@code executor} parses, prints and decompresses, which can take too long for a network thread. {@code readRefuser} answers a read for whose result the node has no memory. */
+    public JsonApi(Authorizer authorizer, Executor executor, Function<Request, Response> readRefuser) {
+        this.readRefuser = readRefuser;
         this.authorizer = authorizer;
         this.executor = executor;
         largeBodyExecutor = MoreExecutors.newSequentialExecutor(executor);
@@ -59,16 +62,17 @@ public final class JsonApi {
         return authorizer
                 .executeRequest(call.grant(), request)
                 .thenApplyAsync(
-                        response -> isMutation ? HttpReply.ofResponse(response) : encodeRead(call, response), executor);
+                        response -> isMutation ? HttpReply.ofResponse(response) : encodeRead(call, request, response),
+                        executor);
     }
 
-    private static HttpReply encodeRead(HttpCall call, Response response) {
+    private HttpReply encodeRead(HttpCall call, Request request, Response response) {
         boolean isRaw = response.hasBlockContent() && call.accept().contains(OCTET_STREAM);
         long estimatedSize = isRaw
                 ? Integer.toUnsignedLong(response.getBlockContent().getBlock().getUncompressedSize())
                 : 2L * response.getSerializedSize();
         if (!call.memoryReserver().test(estimatedSize)) {
-            return MemoryReservation.OVERLOADED;
+            return HttpReply.ofResponse(readRefuser.apply(request));
         }
         if (!isRaw) {
             return HttpReply.ofResponse(response);

@@ -2,9 +2,10 @@ package io.varve.server.http;
 
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.server.rpc.ResponseBudget;
 import java.util.concurrent.Semaphore;
 
-/** One request's share of the memory for HTTP bodies. Thread-safe. */
+/** One request's share of the memory for HTTP request bodies, and of the node's memory for responses. Thread-safe. */
 final class MemoryReservation {
     static final int MAX_TOTAL_BYTES = 128 << 20;
     static final HttpReply OVERLOADED = HttpReply.ofResponse(Failures.newResponse(Failures.newFailure(
@@ -13,11 +14,14 @@ final class MemoryReservation {
             .setRetryDelayMs(100)));
 
     private final Semaphore freeBytes;
+    private final ResponseBudget responseBudget;
     private int reservedBytes;
+    private long responseBytes;
     private boolean isReleased;
 
-    MemoryReservation(Semaphore freeBytes) {
+    MemoryReservation(Semaphore freeBytes, ResponseBudget responseBudget) {
         this.freeBytes = freeBytes;
+        this.responseBudget = responseBudget;
     }
 
     synchronized boolean tryReserveBytes(long byteCount) {
@@ -28,7 +32,17 @@ final class MemoryReservation {
         return true;
     }
 
+    synchronized boolean tryReserveResponseBytes(long byteCount) {
+        if (isReleased || !responseBudget.tryAcquireBytes(byteCount, 0)) {
+            return false;
+        }
+        responseBytes += byteCount;
+        return true;
+    }
+
     synchronized void releaseBytes() {
+        responseBudget.addBytes(-responseBytes);
+        responseBytes = 0;
         isReleased = true;
         freeBytes.release(reservedBytes);
         reservedBytes = 0;

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Rewrites this node's record, which also measures its access to the store. Confined to the control loop. */
 public final class Heartbeat {
@@ -71,9 +72,11 @@ public final class Heartbeat {
         return !confirmation.isDone() && loop.getUptimeMillis() - startMillis >= IMPAIRED_LATENCY_MILLIS;
     }
 
-    /** Writes the record, and returns whether that write and all recent ones were fast. */
+    /** Writes the record, and returns whether that write and all recent ones were fast, and few requests failed. */
     public CompletableFuture<Boolean> verifyStoreHealth() {
-        return writeRecord().thenApply(ignored -> loop.getUptimeMillis() >= healthyFromMillis);
+        return writeRecord()
+                .thenApply(ignored -> loop.getUptimeMillis() >= healthyFromMillis
+                        && !store.getRetryBudget().wasExhaustedWithin(TimeUnit.MILLISECONDS.toNanos(RECOVERY_MILLIS)));
     }
 
     long getConfirmedCount() {

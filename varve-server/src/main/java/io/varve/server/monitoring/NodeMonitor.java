@@ -2,6 +2,8 @@ package io.varve.server.monitoring;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -15,6 +17,7 @@ import io.varve.server.Node;
 import io.varve.server.http.HttpReply;
 import io.varve.server.http.HttpRoutes;
 import io.varve.server.rpc.GuardedHandler;
+import io.varve.server.rpc.ResponseBudget;
 import io.varve.server.security.Grant;
 import io.varve.storage.ObjectStore;
 import java.io.IOException;
@@ -64,6 +67,19 @@ public final class NodeMonitor implements AutoCloseable {
 
     public ObjectStore instrumentStore(ObjectStore store) {
         return new InstrumentedStore(store, registry);
+    }
+
+    public void observeResponseBudget(ResponseBudget budget) {
+        GaugeWithCallback.builder()
+                .name("varve_unread_response_bytes")
+                .help("Memory reserved for responses that clients have not read.")
+                .callback(callback -> callback.call((double) budget.getUsedBytes()))
+                .register(registry);
+        CounterWithCallback.builder()
+                .name("varve_stalled_reader_disconnections_total")
+                .help("Connections closed because they read no responses while memory was scarce.")
+                .callback(callback -> callback.call((double) budget.getDisconnectionCount()))
+                .register(registry);
     }
 
     public void startSampling(Node openedNode) {

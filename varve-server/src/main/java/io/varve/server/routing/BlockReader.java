@@ -28,8 +28,12 @@ public final class BlockReader {
     private final ByteBudget budget;
 
     public BlockReader(BlockStore blockStore, long cacheBytes, long maxPendingBytes) {
+        this(blockStore, cacheBytes, new ByteBudget("requests in progress", maxPendingBytes));
+    }
+
+    BlockReader(BlockStore blockStore, long cacheBytes, ByteBudget requestBudget) {
         this.blockStore = blockStore;
-        budget = new ByteBudget("block reads in progress", maxPendingBytes);
+        budget = requestBudget.newBulkShare("block reads in progress");
         cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(cacheBytes)

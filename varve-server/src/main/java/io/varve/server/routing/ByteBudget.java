@@ -6,6 +6,7 @@ import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory of the operations in progress. Thread-safe. */
 final class ByteBudget {
@@ -14,11 +15,22 @@ final class ByteBudget {
 
     private final String subject;
     private final long maxBytes;
+    private final @Nullable ByteBudget parent;
     private final AtomicLong usedBytes = new AtomicLong();
 
     ByteBudget(String subject, long maxBytes) {
+        this(subject, maxBytes, null);
+    }
+
+    private ByteBudget(String subject, long maxBytes, @Nullable ByteBudget parent) {
         this.subject = subject;
         this.maxBytes = maxBytes;
+        this.parent = parent;
+    }
+
+    /** Returns a budget that may use three quarters of this one, so that bulk transfers leave room for other requests. */
+    ByteBudget newBulkShare(String shareSubject) {
+        return new ByteBudget(shareSubject, maxBytes / 4 * 3, this);
     }
 
     /** Runs {@code operation}, or answers {@code OVERLOADED} without running it. One operation alone always fits. */
@@ -32,7 +44,7 @@ final class ByteBudget {
                     Failures.newFailure(FailureCode.OVERLOADED, message).setRetryDelayMs(RETRY_DELAY_MILLIS)));
         }
         return CompletableFuture.completedFuture(operation)
-                .thenCompose(Supplier::get)
+                .thenCompose(admitted -> parent == null ? admitted.get() : parent.runOperation(byteCount, admitted))
                 .whenComplete((response, error) -> usedBytes.addAndGet(-charge));
     }
 

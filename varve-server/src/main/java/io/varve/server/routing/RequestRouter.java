@@ -54,8 +54,8 @@ public final class RequestRouter {
         leaderCaller = new LeaderCaller(environment, transport);
         readRouter = new ReadRouter(eventLoop, leaderCaller);
         blockStore = new BlockStore(context.store());
-        blockReader = new BlockReader(blockStore, blockCacheBytes, maxPendingBytes);
         budget = new ByteBudget("requests in progress", maxPendingBytes);
+        blockReader = new BlockReader(blockStore, blockCacheBytes, budget);
         stagingBudget = new ByteBudget("staged batches in progress", maxPendingBytes / 4 * 3);
         inlineCommitBytes = context.options().inlineCommitBytes();
     }
@@ -82,6 +82,10 @@ public final class RequestRouter {
     }
 
     private CompletableFuture<Response> admitRequest(ShardRoute route, Request request) {
+        Response refusal = route.getShard().findOverloadRefusal(request);
+        if (refusal != null) {
+            return CompletableFuture.completedFuture(refusal);
+        }
         return request.hasStageBatch() && !request.hasInternal()
                 ? stagingBudget.runOperation(request.getSerializedSize(), () -> dispatchRequest(route, request))
                 : dispatchRequest(route, request);

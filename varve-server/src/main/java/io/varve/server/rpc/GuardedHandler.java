@@ -30,6 +30,12 @@ public final class GuardedHandler implements RequestHandler {
         this.listener = listener;
     }
 
+    /** Reports and returns a refusal that was made outside this handler. */
+    public Response reportRefusal(Request request, Response refusal) {
+        listener.onResponse(request, refusal, 0);
+        return refusal;
+    }
+
     @Override
     public CompletableFuture<Response> handle(Request request) {
         long startNanos = System.nanoTime();

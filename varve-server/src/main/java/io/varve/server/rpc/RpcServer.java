@@ -4,14 +4,17 @@ import com.google.common.base.Throwables;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.grpc.GrpcSettings;
@@ -25,9 +28,10 @@ import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -37,17 +41,25 @@ public final class RpcServer implements AutoCloseable {
     private static final int MAX_THREAD_COUNT = 4;
 
     private static final int MAX_STREAMS_PER_CONNECTION = 128;
+    private static final long DEFAULT_RESPONSE_BYTES = 512 << 20;
     private static final long DRAIN_TIMEOUT_SECONDS = 2;
     /** Long enough for a paused worker to keep its connection. */
     private static final long CLIENT_KEEPALIVE_SECONDS = 120;
 
     private final Set<ServerExchange> exchanges = ConcurrentHashMap.newKeySet();
     private final HealthStatusManager health = new HealthStatusManager();
+    private final AcceptedConnections connections = new AcceptedConnections();
+    private final Map<Executor, NetworkThreadMonitor> threadMonitors = new ConcurrentHashMap<>();
+    private final GuardedHandler nodeHandler;
+    private final ResponseBudget budget;
     private final EventLoopGroup eventLoops;
     private final Server server;
     private volatile boolean isClosing;
 
-    private RpcServer(InetSocketAddress address, RequestHandler handler, ServerSecurity security) {
+    private RpcServer(
+            InetSocketAddress address, GuardedHandler handler, ServerSecurity security, ResponseBudget budget) {
+        this.budget = budget;
+        nodeHandler = handler;
         CallGuard guard = new CallGuard(security.getAuthenticator(), handler);
         ServerCredentials credentials = security.findKeyManager()
                 .map(keyManager ->
@@ -60,7 +72,7 @@ public final class RpcServer implements AutoCloseable {
                 .intercept(guard)
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
-                .channelType(GrpcSettings.SERVER_CHANNEL_TYPE)
+                .channelFactory(connections::newServerChannel)
                 .directExecutor()
                 .flowControlWindow(GrpcSettings.FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(GrpcSettings.MAX_MESSAGE_BYTES)
@@ -69,10 +81,7 @@ public final class RpcServer implements AutoCloseable {
                 .keepAliveTime(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .addService(ServerServiceDefinition.builder(VarveGrpc.getServiceDescriptor())
-                        .addMethod(
-                                VarveGrpc.getExecuteMethod(),
-                                (call, headers) -> newExecuteHandler(guard.newPublicHandler(headers))
-                                        .startCall(call, headers))
+                        .addMethod(VarveGrpc.getExecuteMethod(), newExecuteHandler(guard))
                         .addMethod(VarveGrpc.getExchangeMethod(), newExchangeHandler(guard::newPublicHandler))
                         .build())
                 .addService(ServerServiceDefinition.builder(PeerGrpc.getServiceDescriptor())
@@ -88,11 +97,13 @@ public final class RpcServer implements AutoCloseable {
         return start(
                 address,
                 new GuardedHandler(handler, (request, response, durationNanos) -> {}),
-                ServerSecurity.DISABLED);
+                ServerSecurity.DISABLED,
+                new ResponseBudget(DEFAULT_RESPONSE_BYTES));
     }
 
-    public static RpcServer start(InetSocketAddress address, GuardedHandler handler, ServerSecurity security) {
-        RpcServer rpcServer = new RpcServer(address, handler, security);
+    public static RpcServer start(
+            InetSocketAddress address, GuardedHandler handler, ServerSecurity security, ResponseBudget budget) {
+        RpcServer rpcServer = new RpcServer(address, handler, security, budget);
         try {
             rpcServer.server.start();
         } catch (IOException e) {
@@ -134,7 +145,7 @@ public final class RpcServer implements AutoCloseable {
             Function<Metadata, RequestHandler> handlerFactory) {
         return (call, headers) -> {
             RequestHandler handler = handlerFactory.apply(headers);
-            ServerExchange exchange = new ServerExchange(call, handler, findCurrentEventLoop(), exchanges::remove);
+            ServerExchange exchange = new ServerExchange(call, newContext(call, handler), exchanges::remove);
             exchanges.add(exchange);
             exchange.start();
             if (isClosing) {
@@ -144,21 +155,21 @@ public final class RpcServer implements AutoCloseable {
         };
     }
 
-    private static ServerCallHandler<Request, Response> newExecuteHandler(RequestHandler handler) {
-        return ServerCalls.asyncUnaryCall(
-                (request, observer) -> handler.handle(request).thenAccept(response -> {
-                    observer.onNext(response);
-                    observer.onCompleted();
-                }));
+    private ServerCallHandler<Request, Response> newExecuteHandler(CallGuard guard) {
+        return (call, headers) -> {
+            CallContext context = newContext(call, guard.newPublicHandler(headers));
+            return ServerCalls.<Request, Response>asyncUnaryCall(
+                            (request, observer) -> new UnaryCall((ServerCallStreamObserver<Response>) observer, context)
+                                    .executeRequest(request))
+                    .startCall(call, headers);
+        };
     }
 
     /** With a direct executor, gRPC starts a call and delivers its events on the connection's event loop. */
-    private ScheduledExecutorService findCurrentEventLoop() {
-        for (var eventLoop : eventLoops) {
-            if (eventLoop.inEventLoop()) {
-                return eventLoop;
-            }
-        }
-        throw new IllegalStateException("Call started outside the event loops, on " + Thread.currentThread());
+    private CallContext newContext(ServerCall<?, ?> call, RequestHandler handler) {
+        Channel connection = connections.getConnection(call);
+        NetworkThreadMonitor monitor =
+                threadMonitors.computeIfAbsent(connection.eventLoop(), NetworkThreadMonitor::new);
+        return new CallContext(handler, nodeHandler, budget, connection, monitor);
     }
 }

@@ -5,7 +5,6 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
-import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
 import io.varve.protocol.grpc.FlushScheduler;
 import io.varve.protocol.grpc.GrpcSettings;
@@ -18,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,21 +26,28 @@ import org.jspecify.annotations.Nullable;
  * other state, writes whatever has accumulated as one batch.
  *
  * <p>A request reserves memory for itself and its response until that response is written. At the limit the stream is
- * not read, so a client that does not read its responses stops only itself.
+ * not read, so a client that does not read its responses stops only itself. Large reads also reserve from the node's {@link
+ * ResponseBudget}, which takes memory back from stalled streams when it is scarce.
  */
 final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private static final long MAX_RESERVED_BYTES = 256 << 20;
     /** The limit while the connection accepts no more responses. */
     private static final long MAX_BLOCKED_RESERVED_BYTES = 32 << 20;
 
+    /** A blocked stream also holds at most this fraction of the node's free memory. */
+    private static final int BLOCKED_SHARE_DIVISOR = 8;
+
+    private static final long STALL_CHECK_MILLIS = 250;
     private static final int SMALL_RESPONSE_BYTES = 1 << 10;
     private static final int PAGE_RESPONSE_BYTES = 256 << 10;
     private static final Response DRAINING = Failures.newResponse(FailureCode.UNREACHABLE, "The node is shutting down");
 
-    private record Reply(long callId, Response response, int reservedBytes) {}
+    /** {@code readBytes} is the part of {@code reservedBytes} that is also reserved from the node. */
+    private record Reply(long callId, Response response, int reservedBytes, int readBytes) {}
 
     private final ServerCall<RequestBatch, ResponseBatch> call;
-    private final RequestHandler handler;
+    private final CallContext context;
+    private final ResponseBudget budget;
 
     private final Consumer<ServerExchange> closeListener;
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
@@ -54,17 +61,25 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private int nextRequestIndex;
     private int pendingCallCount;
     private long reservedBytes;
+
+    /** What the large reads in progress have reserved from the node. */
+    private long readBytes;
+
+    /** What the node is charged besides that while the stream is blocked. */
+    private long blockedBytes;
+
+    private long lastBatchBytes;
+    private long stallMillis;
+    private boolean isStallCheckScheduled;
     private boolean isHalfClosed;
     private boolean isClosed;
 
     ServerExchange(
-            ServerCall<RequestBatch, ResponseBatch> call,
-            RequestHandler handler,
-            ScheduledExecutorService eventLoop,
-            Consumer<ServerExchange> closeListener) {
+            ServerCall<RequestBatch, ResponseBatch> call, CallContext context, Consumer<ServerExchange> closeListener) {
         this.call = call;
-        this.handler = handler;
-        this.eventLoop = eventLoop;
+        this.context = context;
+        this.budget = context.budget();
+        this.eventLoop = context.connection().eventLoop();
         this.flushScheduler = new FlushScheduler(
                 eventLoop, this::flushReplies, () -> FlushScheduler.computeIntervalMillis(pendingCallCount));
         this.closeListener = closeListener;
@@ -107,12 +122,14 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
 
     @Override
     public void onCancel() {
-        isClosed = true;
-        closeListener.accept(this);
+        onComplete();
     }
 
     @Override
     public void onComplete() {
+        isClosed = true;
+        setBlockedBytes(0);
+        scheduleFlush();
         closeListener.accept(this);
     }
 
@@ -122,24 +139,56 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
             return;
         }
         for (; nextRequestIndex < batch.getRequestsCount(); nextRequestIndex++) {
-            if (reservedBytes >= (call.isReady() ? MAX_RESERVED_BYTES : MAX_BLOCKED_RESERVED_BYTES)) {
+            if (isFull()
+                    || !tryDispatchRequest(batch.getCallIds(nextRequestIndex), batch.getRequests(nextRequestIndex))) {
                 return;
             }
-            dispatchRequest(batch.getCallIds(nextRequestIndex), batch.getRequests(nextRequestIndex));
         }
         currentBatch = null;
         call.request(1);
     }
 
-    private void dispatchRequest(long callId, Request request) {
-        int byteCount = request.getSerializedSize() + estimateResponseSize(request);
+    private boolean isFull() {
+        return call.isReady()
+                ? reservedBytes >= MAX_RESERVED_BYTES
+                : reservedBytes >= Math.min(MAX_BLOCKED_RESERVED_BYTES, budget.getFreeBytes() / BLOCKED_SHARE_DIVISOR);
+    }
+
+    /** Returns false if {@code request} must wait for the memory of this stream's earlier reads. */
+    private boolean tryDispatchRequest(long callId, Request request) {
+        int responseBytes = estimateResponseSize(request);
+        // Thousands of watchers wait at once, and most get a small page.
+        boolean isLargeRead = responseBytes > SMALL_RESPONSE_BYTES
+                && Requests.getKind(request) == Requests.Kind.READ
+                && !request.hasWatch()
+                && !request.hasInternal();
+        if (isDraining) {
+            awaitResponse(callId, request, CompletableFuture.completedFuture(DRAINING), SMALL_RESPONSE_BYTES, 0);
+        } else if (!isLargeRead || budget.tryAcquireBytes(responseBytes, readBytes)) {
+            awaitResponse(
+                    callId, request, context.handleRequest(request), responseBytes, isLargeRead ? responseBytes : 0);
+        } else if (readBytes == 0) {
+            awaitResponse(
+                    callId,
+                    request,
+                    CompletableFuture.completedFuture(context.refuseRead(request)),
+                    SMALL_RESPONSE_BYTES,
+                    0);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void awaitResponse(
+            long callId, Request request, CompletableFuture<Response> future, int responseBytes, int nodeBytes) {
+        int byteCount = request.getSerializedSize() + responseBytes;
         reservedBytes += byteCount;
+        readBytes += nodeBytes;
         pendingCallCount++;
         int maxBlockSize = getMaxBlockSize(request);
-        CompletableFuture<Response> future =
-                isDraining ? CompletableFuture.completedFuture(DRAINING) : handler.handle(request);
         future.thenAccept(response -> {
-            replies.add(new Reply(callId, limitBlockSize(response, maxBlockSize), byteCount));
+            replies.add(new Reply(callId, limitBlockSize(response, maxBlockSize), byteCount, nodeBytes));
             scheduleFlush();
         });
     }
@@ -177,13 +226,62 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     }
 
     private void flushReplies() {
-        while (!isClosed && !replies.isEmpty() && call.isReady()) {
-            call.sendMessage(takeBatch());
+        while (!replies.isEmpty() && (isClosed || call.isReady())) {
+            ResponseBatch batch = takeBatch();
+            if (!isClosed) {
+                stallMillis = 0;
+                call.sendMessage(batch);
+                setBlockedBytes(call.isReady() ? 0 : lastBatchBytes);
+            }
+        }
+        if (call.isReady()) {
+            setBlockedBytes(0);
         }
         dispatchRequests();
-        if (reservedBytes == 0 && (isHalfClosed || isDraining)) {
+        if (reservedBytes == 0 && currentBatch == null && (isHalfClosed || isDraining)) {
             closeCall(isHalfClosed ? Status.OK : Status.UNAVAILABLE.withDescription("the node is shutting down"));
         }
+    }
+
+    private void setBlockedBytes(long byteCount) {
+        budget.addBytes(byteCount - blockedBytes);
+        blockedBytes = byteCount;
+        if (byteCount > 0 && !isStallCheckScheduled) {
+            isStallCheckScheduled = true;
+            eventLoop.schedule(this::checkStall, STALL_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Runs at intervals while the stream is blocked. */
+    private void checkStall() {
+        isStallCheckScheduled = false;
+        if (blockedBytes == 0) {
+            return;
+        }
+        boolean discardsReads = stallMillis > 0 && budget.isScarce();
+        boolean isTimedOut = stallMillis >= ResponseBudget.STALL_TIMEOUT_MILLIS;
+        stallMillis += STALL_CHECK_MILLIS;
+        // A client that keeps sending has by then filled the window of a stream that is not read.
+        long byteCount =
+                lastBatchBytes + (isTimedOut && currentBatch != null ? GrpcSettings.FLOW_CONTROL_WINDOW_BYTES : 0);
+        for (int count = replies.size(); count > 0; count--) {
+            Reply reply = replies.remove();
+            byteCount += reply.readBytes() == 0 ? reply.response().getSerializedSize() : 0;
+            if (discardsReads && reply.readBytes() > 0) {
+                releaseReadBytes(reply);
+                reply = new Reply(reply.callId(), budget.getRefusal(), reply.reservedBytes(), 0);
+            }
+            replies.add(reply);
+        }
+        setBlockedBytes(byteCount);
+        if (isTimedOut) {
+            budget.disconnectIfScarce(context::closeConnection);
+        }
+    }
+
+    private void releaseReadBytes(Reply reply) {
+        readBytes -= reply.readBytes();
+        budget.addBytes(-reply.readBytes());
     }
 
     private ResponseBatch takeBatch() {
@@ -194,8 +292,10 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
             batch.addCallIds(reply.callId()).addResponses(reply.response());
             batchBytes += reply.response().getSerializedSize();
             reservedBytes -= reply.reservedBytes();
+            releaseReadBytes(reply);
             pendingCallCount--;
         }
+        lastBatchBytes = batchBytes;
         return batch.build();
     }
 

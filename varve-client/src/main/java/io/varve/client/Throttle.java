@@ -1,0 +1,200 @@
+package io.varve.client;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits a client's concurrent mutations of one shard once a node has refused one for overload, so that the excess
+ * waits unsent (journal/overload.md). Thread-safe. No lock is held while a step starts or ends.
+ */
+final class Throttle implements Poller.Task {
+    /** With these two, a small limit is stable when one attempt in 21 is refused. */
+    private static final double DECREASE_PER_REFUSAL = 0.5;
+
+    private static final double INCREASE_PER_COMPLETION = 0.025;
+
+    /** A refusal also removes this share, because the first limit includes all calls sent before the overload was seen. */
+    private static final double DECREASE_SHARE = 0.005;
+
+    /** After this time without a refusal, the limit rises even without completions, which a slow store delays. */
+    private static final long FAST_INCREASE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final double FAST_INCREASE_PER_POLL = 1.03;
+    private static final long LIMIT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A burst that the shard completes within this time loses no call. */
+    private static final long MAX_BURST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Applies from when a call has exceeded the longer time until the queue is empty. */
+    private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** One permit in this many goes to the oldest retained call, which newer ones would otherwise starve. */
+    private static final int OLDEST_CALL_INTERVAL = 4;
+
+    private record Waiter(RetryLoop step, boolean mayFailEarly, long enqueueNanos, long deadlineNanos) {}
+
+    private final Poller poller;
+
+    // Guarded by this.
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+    /** Calls that exceeded the waiting time and must not fail before their deadline. */
+    private final Deque<Waiter> retainedWaiters = new ArrayDeque<>();
+
+    private double limit = Double.POSITIVE_INFINITY;
+    private int activeCount;
+    private long permitCount;
+    private long maxWaitNanos = MAX_BURST_WAIT_NANOS;
+    private long lastRefusalNanos;
+    private String lastRefusalMessage = "";
+    private boolean isStartingSteps;
+
+    Throttle(Poller poller) {
+        this.poller = poller;
+    }
+
+    /** Starts {@code step} within the limit, or else finishes it with {@code OVERLOADED} and no attempt. */
+    void startStep(RetryLoop step, boolean mayFailEarly, long deadlineNanos) {
+        synchronized (this) {
+            if ((activeCount >= limit || hasWaiters()) && !poller.isClosed()) {
+                waiters.add(new Waiter(step, mayFailEarly, poller.getTimeNanos(), deadlineNanos));
+                return;
+            }
+            activeCount++;
+        }
+        runStep(step);
+    }
+
+    /** The refused step keeps its permit while it waits to re-send. */
+    void recordRefusal(Failure failure) {
+        boolean wasLimited;
+        synchronized (this) {
+            wasLimited = Double.isFinite(limit);
+            limit = Math.max(1, Math.min(limit, activeCount) * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
+            lastRefusalNanos = poller.getTimeNanos();
+            lastRefusalMessage = failure.getMessage();
+        }
+        if (!wasLimited) {
+            poller.addTask(this);
+        }
+    }
+
+    private void runStep(RetryLoop step) {
+        step.getResponse().thenRun(this::releasePermit);
+        step.start();
+    }
+
+    private void releasePermit() {
+        synchronized (this) {
+            activeCount--;
+            if (!hasWaiters()) {
+                return;
+            }
+            limit += INCREASE_PER_COMPLETION;
+        }
+        startWaitingSteps();
+    }
+
+    private void startWaitingSteps() {
+        synchronized (this) {
+            // A step that ends at once would otherwise recurse through the whole queue.
+            if (isStartingSteps) {
+                return;
+            }
+            isStartingSteps = true;
+        }
+        for (Waiter waiter = grantPermit(); waiter != null; waiter = grantPermit()) {
+            runStep(waiter.step());
+        }
+    }
+
+    private synchronized @Nullable Waiter grantPermit() {
+        while (activeCount < limit && hasWaiters()) {
+            Waiter waiter = removeNextWaiter();
+            if (!waiter.step().getResponse().isDone()) {
+                activeCount++;
+                return waiter;
+            }
+        }
+        isStartingSteps = false;
+        return null;
+    }
+
+    /** Prefers recent calls to a retained backlog, so that latency recovers before the backlog has drained. */
+    private Waiter removeNextWaiter() {
+        if (retainedWaiters.isEmpty()) {
+            return waiters.remove();
+        }
+        if (waiters.isEmpty() || ++permitCount % OLDEST_CALL_INTERVAL == 0) {
+            return retainedWaiters.removeFirst();
+        }
+        return poller.getTimeNanos() - retainedWaiters.getLast().enqueueNanos() < MAX_BURST_WAIT_NANOS
+                ? retainedWaiters.removeLast()
+                : waiters.remove();
+    }
+
+    @Override
+    public boolean poll(long nowNanos) {
+        List<Waiter> expired;
+        String cause;
+        boolean isLimited;
+        synchronized (this) {
+            expired = removeExpiredWaiters(nowNanos);
+            cause = lastRefusalMessage;
+            if (hasWaiters() && nowNanos - lastRefusalNanos >= FAST_INCREASE_NANOS) {
+                limit = Math.max(limit, activeCount) * FAST_INCREASE_PER_POLL;
+            }
+            isLimited = hasWaiters() || nowNanos - lastRefusalNanos < LIMIT_EXPIRY_NANOS;
+            limit = isLimited ? limit : Double.POSITIVE_INFINITY;
+        }
+        if (!expired.isEmpty()) {
+            Response failure =
+                    Failures.newOverloadResponse("The call was not sent, because others were refused: " + cause);
+            expired.forEach(waiter -> waiter.step().finish(failure));
+        }
+        startWaitingSteps();
+        return isLimited;
+    }
+
+    private List<Waiter> removeExpiredWaiters(long nowNanos) {
+        List<Waiter> expired = new ArrayList<>();
+        while (!waiters.isEmpty()
+                && nowNanos
+                        >= Math.min(
+                                waiters.element().enqueueNanos() + maxWaitNanos,
+                                waiters.element().deadlineNanos())) {
+            Waiter waiter = waiters.remove();
+            (waiter.mayFailEarly() ? expired : retainedWaiters).add(waiter);
+            maxWaitNanos = MAX_OVERLOAD_WAIT_NANOS;
+        }
+        while (!retainedWaiters.isEmpty()
+                && nowNanos >= retainedWaiters.element().deadlineNanos()) {
+            expired.add(retainedWaiters.remove());
+        }
+        maxWaitNanos = waiters.isEmpty() ? MAX_BURST_WAIT_NANOS : maxWaitNanos;
+        return expired;
+    }
+
+    @Override
+    public void abort(String reason) {
+        List<Waiter> aborted = new ArrayList<>();
+        synchronized (this) {
+            while (hasWaiters()) {
+                aborted.add(removeNextWaiter());
+            }
+        }
+        aborted.forEach(waiter -> waiter.step().abort(reason));
+    }
+
+    private boolean hasWaiters() {
+        return !waiters.isEmpty() || !retainedWaiters.isEmpty();
+    }
+}

@@ -1,0 +1,37 @@
+package io.varve.server.rpc;
+
+import io.varve.protocol.LoadShedder;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how long one network thread needs to visit its readable connections. With many connections that time delays
+ * probes, although no shard has a queue. Confined to the thread.
+ */
+final class NetworkThreadMonitor {
+    private final Executor eventLoop;
+    private final LoadShedder shedder = new LoadShedder("A network thread of the node", LoadShedder.LOCAL_TARGET_NANOS);
+    private boolean isMeasuring;
+
+    NetworkThreadMonitor(Executor eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    /** Returns the response that refuses {@code request}, or null. */
+    @Nullable
+    Response findRefusal(Request request) {
+        if (!isMeasuring) {
+            isMeasuring = true;
+            long startNanos = System.nanoTime();
+            // Tasks run after all readable connections.
+            eventLoop.execute(() -> {
+                isMeasuring = false;
+                shedder.recordDelay(startNanos, 1, System.nanoTime());
+            });
+        }
+        return shedder.findRefusal(request, 1, ThreadLocalRandom::current);
+    }
+}
