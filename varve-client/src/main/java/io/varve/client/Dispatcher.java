@@ -146,14 +146,6 @@ final class Dispatcher {
         return throttles.computeIfAbsent(shardMap.getShard(request), shard -> new Throttle(poller));
     }
 
-    /** Observes the response to one attempt of {@code request}. */
-    void recordAttempt(Request request, Response response) {
-        Throttle throttle = Failures.hasCode(response, FailureCode.OVERLOADED) ? findThrottle(request) : null;
-        if (throttle != null) {
-            throttle.recordRefusal(response.getFailure());
-        }
-    }
-
     CompletableFuture<Response> fetchLogPosition(String database) {
         return logPositionFetcher.fetchLogPosition(database);
     }

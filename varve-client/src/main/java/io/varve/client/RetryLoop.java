@@ -9,6 +9,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class RetryLoop implements Poller.Task {
     private final long blockBytes;
     private final long deadlineNanos;
     private final CompletableFuture<Response> response = new CompletableFuture<>();
+    private Consumer<Failure> refusalListener = failure -> {};
 
     // Guarded by this.
     private @Nullable Attempt latestAttempt;
@@ -43,6 +45,7 @@ final class RetryLoop implements Poller.Task {
     private @Nullable Response replayedResult;
     private long replayDeadlineNanos;
     private boolean isFinished;
+    private boolean isSuspended;
     private int pendingCount;
     private int attemptCount;
     private int notAdmittedCount;
@@ -69,7 +72,28 @@ final class RetryLoop implements Poller.Task {
         return notAdmittedCount < attemptCount;
     }
 
+    /** Sets, before the start, who learns of each {@code OVERLOADED} response. */
+    void setRefusalListener(Consumer<Failure> listener) {
+        refusalListener = listener;
+    }
+
+    /** Stops re-sends until the next {@link #start}, unless one is needed to settle a doubtful attempt. */
+    synchronized boolean trySuspend() {
+        if (isSuspended || hasDoubtfulAttempt()) {
+            return false;
+        }
+        isSuspended = true;
+        return true;
+    }
+
+    /** Sends the first attempt, or ends a suspension. */
     void start() {
+        synchronized (this) {
+            if (isSuspended) {
+                isSuspended = false;
+                return;
+            }
+        }
         dispatcher.getPoller().addTask(this);
         sendAttempt(newAttempt(router.selectNode(request, null), false));
     }
@@ -110,7 +134,7 @@ final class RetryLoop implements Poller.Task {
 
     private synchronized @Nullable Attempt selectResend(long nowNanos) {
         Attempt attempt = latestAttempt;
-        if (attempt == null || replayedResult != null) {
+        if (attempt == null || replayedResult != null || isSuspended) {
             return null;
         }
         return attempt.hasFailed ? replaceFailedAttempt(attempt, nowNanos) : replacePendingAttempt(attempt, nowNanos);
@@ -202,12 +226,14 @@ final class RetryLoop implements Poller.Task {
     }
 
     private void handleResponse(Attempt attempt, Response result) {
-        dispatcher.recordAttempt(request, result);
         long nowNanos = dispatcher.getPoller().getTimeNanos();
         if (recordResponse(attempt, result, nowNanos)) {
             finish(result);
         } else {
             releaseReplayedResult(nowNanos);
+        }
+        if (Failures.hasCode(result, FailureCode.OVERLOADED)) {
+            refusalListener.accept(result.getFailure());
         }
     }
 

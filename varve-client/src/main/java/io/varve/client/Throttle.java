@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Throttle implements Poller.Task {
     /** With these two, a small limit is stable when one attempt in 21 is refused. */
-    private static final double DECREASE_PER_REFUSAL = 0.5;
+    private static final double DECREASE_PER_REFUSAL = 1;
 
-    private static final double INCREASE_PER_COMPLETION = 0.025;
+    private static final double INCREASE_PER_COMPLETION = 0.05;
 
     /** A refusal also removes this share, because the first limit includes all calls sent before the overload was seen. */
     private static final double DECREASE_SHARE = 0.005;
@@ -39,68 +39,84 @@ final class Throttle implements Poller.Task {
     /** One permit in this many goes to the oldest retained call, which newer ones would otherwise starve. */
     private static final int OLDEST_CALL_INTERVAL = 4;
 
-    private record Waiter(RetryLoop step, boolean mayFailEarly, long enqueueNanos, long deadlineNanos) {}
-
     private final Poller poller;
 
     // Guarded by this.
-    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final Queue<Entry> waiters = new ArrayDeque<>();
 
     /** Calls that exceeded the waiting time and must not fail before their deadline. */
-    private final Deque<Waiter> retainedWaiters = new ArrayDeque<>();
+    private final Deque<Entry> retainedWaiters = new ArrayDeque<>();
 
     private double limit = Double.POSITIVE_INFINITY;
     private int activeCount;
     private long permitCount;
     private long maxWaitNanos = MAX_BURST_WAIT_NANOS;
     private long lastRefusalNanos;
-    private String lastRefusalMessage = "";
+    private Failure lastRefusal = Failure.getDefaultInstance();
     private boolean isStartingSteps;
 
     Throttle(Poller poller) {
         this.poller = poller;
     }
 
-    /** Starts {@code step} within the limit, or else finishes it with {@code OVERLOADED} and no attempt. */
+    /** Runs {@code step} within the limit. If it waits too long, it ends with {@code OVERLOADED} and no doubtful attempt. */
     void startStep(RetryLoop step, boolean mayFailEarly, long deadlineNanos) {
+        Entry entry = new Entry(step, mayFailEarly, deadlineNanos);
+        step.setRefusalListener(failure -> recordRefusal(entry, failure));
+        boolean mustWait;
         synchronized (this) {
-            if ((activeCount >= limit || hasWaiters()) && !poller.isClosed()) {
-                waiters.add(new Waiter(step, mayFailEarly, poller.getTimeNanos(), deadlineNanos));
-                return;
+            mustWait = (activeCount + 1 > limit || hasWaiters()) && !poller.isClosed();
+            if (mustWait) {
+                addWaiter(entry);
+            } else {
+                setPermit(entry, true);
             }
-            activeCount++;
         }
-        runStep(step);
+        step.getResponse().thenRun(() -> recordCompletion(entry));
+        if (!mustWait) {
+            step.start();
+        }
     }
 
-    /** The refused step keeps its permit while it waits to re-send. */
-    void recordRefusal(Failure failure) {
+    /** A step that was provably never admitted returns to the queue, so the limit also governs re-sends. */
+    private void recordRefusal(Entry entry, Failure failure) {
+        boolean isSuspended = entry.step.trySuspend();
         boolean wasLimited;
         synchronized (this) {
             wasLimited = Double.isFinite(limit);
-            limit = Math.max(1, Math.min(limit, activeCount) * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
+            limit = Math.max(0, Math.min(limit, activeCount + 1) * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
             lastRefusalNanos = poller.getTimeNanos();
-            lastRefusalMessage = failure.getMessage();
+            lastRefusal = failure;
+            if (isSuspended) {
+                setPermit(entry, false);
+                addWaiter(entry);
+            }
         }
         if (!wasLimited) {
             poller.addTask(this);
         }
     }
 
-    private void runStep(RetryLoop step) {
-        step.getResponse().thenRun(this::releasePermit);
-        step.start();
-    }
-
-    private void releasePermit() {
+    private void recordCompletion(Entry entry) {
         synchronized (this) {
-            activeCount--;
-            if (!hasWaiters()) {
+            boolean hadPermit = entry.hasPermit;
+            setPermit(entry, false);
+            if (!hadPermit || !hasWaiters()) {
                 return;
             }
             limit += INCREASE_PER_COMPLETION;
         }
         startWaitingSteps();
+    }
+
+    private void addWaiter(Entry entry) {
+        entry.enqueueNanos = poller.getTimeNanos();
+        waiters.add(entry);
+    }
+
+    private void setPermit(Entry entry, boolean hasPermit) {
+        activeCount += (hasPermit ? 1 : 0) - (entry.hasPermit ? 1 : 0);
+        entry.hasPermit = hasPermit;
     }
 
     private void startWaitingSteps() {
@@ -111,17 +127,17 @@ final class Throttle implements Poller.Task {
             }
             isStartingSteps = true;
         }
-        for (Waiter waiter = grantPermit(); waiter != null; waiter = grantPermit()) {
-            runStep(waiter.step());
+        for (Entry entry = grantPermit(); entry != null; entry = grantPermit()) {
+            entry.step.start();
         }
     }
 
-    private synchronized @Nullable Waiter grantPermit() {
-        while (activeCount < limit && hasWaiters()) {
-            Waiter waiter = removeNextWaiter();
-            if (!waiter.step().getResponse().isDone()) {
-                activeCount++;
-                return waiter;
+    private synchronized @Nullable Entry grantPermit() {
+        while (activeCount + 1 <= limit && hasWaiters()) {
+            Entry entry = removeNextWaiter();
+            if (!entry.step.getResponse().isDone()) {
+                setPermit(entry, true);
+                return entry;
             }
         }
         isStartingSteps = false;
@@ -129,26 +145,29 @@ final class Throttle implements Poller.Task {
     }
 
     /** Prefers recent calls to a retained backlog, so that latency recovers before the backlog has drained. */
-    private Waiter removeNextWaiter() {
+    private Entry removeNextWaiter() {
         if (retainedWaiters.isEmpty()) {
             return waiters.remove();
         }
         if (waiters.isEmpty() || ++permitCount % OLDEST_CALL_INTERVAL == 0) {
             return retainedWaiters.removeFirst();
         }
-        return poller.getTimeNanos() - retainedWaiters.getLast().enqueueNanos() < MAX_BURST_WAIT_NANOS
+        return poller.getTimeNanos() - retainedWaiters.getLast().enqueueNanos < MAX_BURST_WAIT_NANOS
                 ? retainedWaiters.removeLast()
                 : waiters.remove();
     }
 
     @Override
     public boolean poll(long nowNanos) {
-        List<Waiter> expired;
+        List<Entry> expired;
         String cause;
         boolean isLimited;
         synchronized (this) {
             expired = removeExpiredWaiters(nowNanos);
-            cause = lastRefusalMessage;
+            cause = lastRefusal.getMessage();
+            if (nowNanos - lastRefusalNanos >= TimeUnit.MILLISECONDS.toNanos(lastRefusal.getRetryDelayMs())) {
+                limit = Math.max(limit, 1);
+            }
             if (hasWaiters() && nowNanos - lastRefusalNanos >= FAST_INCREASE_NANOS) {
                 limit = Math.max(limit, activeCount) * FAST_INCREASE_PER_POLL;
             }
@@ -156,27 +175,23 @@ final class Throttle implements Poller.Task {
             limit = isLimited ? limit : Double.POSITIVE_INFINITY;
         }
         if (!expired.isEmpty()) {
-            Response failure =
-                    Failures.newOverloadResponse("The call was not sent, because others were refused: " + cause);
-            expired.forEach(waiter -> waiter.step().finish(failure));
+            Response failure = Failures.newOverloadResponse("The call was not admitted in time. " + cause);
+            expired.forEach(waiter -> waiter.step.finish(failure));
         }
         startWaitingSteps();
         return isLimited;
     }
 
-    private List<Waiter> removeExpiredWaiters(long nowNanos) {
-        List<Waiter> expired = new ArrayList<>();
+    private List<Entry> removeExpiredWaiters(long nowNanos) {
+        List<Entry> expired = new ArrayList<>();
         while (!waiters.isEmpty()
                 && nowNanos
-                        >= Math.min(
-                                waiters.element().enqueueNanos() + maxWaitNanos,
-                                waiters.element().deadlineNanos())) {
-            Waiter waiter = waiters.remove();
-            (waiter.mayFailEarly() ? expired : retainedWaiters).add(waiter);
+                        >= Math.min(waiters.element().enqueueNanos + maxWaitNanos, waiters.element().deadlineNanos)) {
+            Entry waiter = waiters.remove();
+            (waiter.mayFailEarly ? expired : retainedWaiters).add(waiter);
             maxWaitNanos = MAX_OVERLOAD_WAIT_NANOS;
         }
-        while (!retainedWaiters.isEmpty()
-                && nowNanos >= retainedWaiters.element().deadlineNanos()) {
+        while (!retainedWaiters.isEmpty() && nowNanos >= retainedWaiters.element().deadlineNanos) {
             expired.add(retainedWaiters.remove());
         }
         maxWaitNanos = waiters.isEmpty() ? MAX_BURST_WAIT_NANOS : maxWaitNanos;
@@ -185,16 +200,30 @@ final class Throttle implements Poller.Task {
 
     @Override
     public void abort(String reason) {
-        List<Waiter> aborted = new ArrayList<>();
+        List<Entry> aborted = new ArrayList<>();
         synchronized (this) {
             while (hasWaiters()) {
                 aborted.add(removeNextWaiter());
             }
         }
-        aborted.forEach(waiter -> waiter.step().abort(reason));
+        aborted.forEach(waiter -> waiter.step.abort(reason));
     }
 
     private boolean hasWaiters() {
         return !waiters.isEmpty() || !retainedWaiters.isEmpty();
+    }
+
+    private static final class Entry {
+        final RetryLoop step;
+        final boolean mayFailEarly;
+        final long deadlineNanos;
+        long enqueueNanos;
+        boolean hasPermit;
+
+        Entry(RetryLoop step, boolean mayFailEarly, long deadlineNanos) {
+            this.step = step;
+            this.mayFailEarly = mayFailEarly;
+            this.deadlineNanos = deadlineNanos;
+        }
     }
 }

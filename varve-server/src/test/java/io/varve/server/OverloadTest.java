@@ -51,7 +51,7 @@ class OverloadTest {
         assertThat(awaitResults(surge))
                 .filteredOn(result -> result.error() != null)
                 .isNotEmpty()
-                .allMatch(result -> result.error() instanceof UnavailableException && result.latencyMillis() < 300);
+                .allMatch(result -> result.error() instanceof UnavailableException && result.latencyMillis() < 1000);
         assertThat(cluster.environment.await(database.getSnapshotAsync()).getVersion())
                 .isEqualTo(acknowledgedCount);
     }
