@@ -65,11 +65,11 @@ final class OverloadWorkload extends Workload {
                 case COMMITS ->
                     runSurge(
                             options,
-                            Traffic.ofAppends(6000.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(1 << 10)));
+                            Traffic.ofAppends(20_000.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(1 << 10)));
                 case BLOCKS ->
                     runSurge(
                             options,
-                            Traffic.ofAppends(500.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(64 << 10)));
+                            Traffic.ofAppends(2000.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(64 << 10)));
                 case READERS ->
                     runBesideFleet(options, StalledReaderScenario.DURATION_SECONDS, StalledReaderScenario::new);
                 case STORE -> runBesideFleet(options, StoreFaultScenario.DURATION_SECONDS, StoreFaultScenario::new);

@@ -84,10 +84,12 @@ final class Throttle implements Poller.Task {
         boolean wasLimited;
         synchronized (this) {
             wasLimited = Double.isFinite(limit);
-            limit = Math.max(0, Math.min(limit, activeCount + 1) * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
+            limit = Math.min(limit, activeCount + 1);
             lastRefusalNanos = poller.getTimeNanos();
             lastRefusal = failure;
+            // The refusal of a duplicate does not change how many calls the node has admitted.
             if (isSuspended) {
+                limit = Math.max(0, limit * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
                 setPermit(entry, false);
                 addWaiter(entry);
             }

@@ -51,8 +51,8 @@ public final class LoadShedder {
         if (delayNanos > targetNanos) {
             firstLateNanos = isLate ? firstLateNanos : nowNanos;
             lastLateNanos = nowNanos;
-            // An entry that was already queued when the delay was first seen belongs to the same burst or pause.
-            isOverloaded |= nowNanos - firstLateNanos >= INTERVAL_NANOS && enqueueNanos - firstLateNanos > 0;
+            // An entry that was already late when the delay was first seen belongs to the same burst or pause.
+            isOverloaded |= nowNanos - firstLateNanos >= INTERVAL_NANOS && firstLateNanos - enqueueNanos < targetNanos;
         }
         isLate = delayNanos > targetNanos;
         if (isOverloaded || nanosPerUnit > 0) {

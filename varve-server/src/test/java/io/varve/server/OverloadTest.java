@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** The client library against one shard whose event loop runs 1,000 tasks a second, in virtual time. */
@@ -23,15 +24,25 @@ class OverloadTest {
     private record Result(long latencyMillis, Throwable error) {}
 
     private final VirtualCluster cluster = VirtualCluster.startBalanced(1, 1, 1);
-    private final VarveClient client = new VirtualProcess(cluster, "worker")
-            .newClientBuilder(cluster.processes.keySet())
-            .build();
-    private final Database database = client.getDatabase(cluster.createDatabaseOn(0));
+    private final VarveClient client = newClient();
+    private final String databaseName = cluster.createDatabaseOn(0);
+    private final Database database = client.getDatabase(databaseName);
     private int acknowledgedCount;
     private int keyCount;
+    private byte[] block = new byte[0];
 
     OverloadTest() {
         cluster.getProcess(0).taskNanos = 1_000_000;
+    }
+
+    @AfterEach
+    void assertNoRejectedCommitWasApplied() {
+        assertThat(cluster.environment
+                        .await(newClient().getDatabase(databaseName).getSnapshotAsync())
+                        .getVersion())
+                .isBetween(
+                        (long) acknowledgedCount,
+                        acknowledgedCount + client.getCounters().uncertainCount());
     }
 
     @Test
@@ -52,8 +63,32 @@ class OverloadTest {
                 .filteredOn(result -> result.error() != null)
                 .isNotEmpty()
                 .allMatch(result -> result.error() instanceof UnavailableException && result.latencyMillis() < 1000);
-        assertThat(cluster.environment.await(database.getSnapshotAsync()).getVersion())
-                .isEqualTo(acknowledgedCount);
+    }
+
+    @Test
+    void boundsLatencyOnSaturatedStoreLink() {
+        // The link carries about 60 blocks a second.
+        cluster.getProcess(0).linkNanosPerByte = 500;
+        block = new byte[32 << 10];
+        cluster.environment.getRandom().nextBytes(block);
+        offerCommits(180, 12, false);
+        int initialAcknowledgedCount = acknowledgedCount;
+        List<CompletableFuture<Result>> surge = offerCommits(180, 8, false);
+
+        assertThat(acknowledgedCount - initialAcknowledgedCount).isGreaterThan(8 * 45);
+        offerCommits(10, 4, false);
+        assertThat(awaitResults(surge)).allMatch(result -> result.latencyMillis() < 3000);
+        assertRecovered(offerCommits(10, 1, false));
+    }
+
+    @Test
+    void slowStoreCausesNoRefusal() {
+        cluster.getProcess(0).storeSlowdown = 10;
+        block = new byte[16 << 10];
+        cluster.environment.getRandom().nextBytes(block);
+
+        assertThat(awaitResults(offerCommits(CAPACITY / 2, 4, false))).allMatch(result -> result.error() == null);
+        assertThat(client.getCounters().resendCount()).isZero();
     }
 
     @Test
@@ -83,6 +118,12 @@ class OverloadTest {
         assertThat(surge.get(surge.size() - 1).join().error()).isInstanceOf(RejectedException.class);
     }
 
+    private VarveClient newClient() {
+        return new VirtualProcess(cluster, "worker")
+                .newClientBuilder(cluster.processes.keySet())
+                .build();
+    }
+
     private void assertRecovered(List<CompletableFuture<Result>> commits) {
         assertThat(awaitResults(commits)).allMatch(result -> result.error() == null && result.latencyMillis() < 200);
     }
@@ -93,6 +134,9 @@ class OverloadTest {
             long startNanos = cluster.environment.nanoTime();
             CommitBuilder commit =
                     hasKey ? database.newCommit().idempotencyKey("job-" + keyCount++) : database.newCommit();
+            if (block.length > 0) {
+                commit.addBlock("events", block);
+            }
             commits.add(commit.commitAsync().handle((receipt, error) -> {
                 acknowledgedCount += error == null ? 1 : 0;
                 return new Result((cluster.environment.nanoTime() - startNanos) / 1_000_000, error);

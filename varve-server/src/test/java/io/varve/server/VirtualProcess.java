@@ -48,6 +48,11 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     /** The CPU time of each task that is submitted to an event loop. Each loop has its own CPU. */
     long taskNanos;
 
+    /** The time that the link to the store needs for each created byte. */
+    long linkNanosPerByte;
+
+    private long linkIdleNanos;
+
     private final VirtualCluster cluster;
     private final VirtualEnvironment environment;
     private final List<Runnable> deferredTasks = new ArrayList<>();
@@ -179,7 +184,11 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
         countMembershipWrite(key);
-        return writeObject(() -> cluster.store.putIfAbsent(key, bytes));
+        linkIdleNanos = Math.max(linkIdleNanos, environment.nanoTime()) + linkNanosPerByte * bytes.remaining();
+        Executor link =
+                linkNanosPerByte == 0 ? Runnable::run : task -> schedule(linkIdleNanos - environment.nanoTime(), task);
+        return CompletableFuture.completedFuture(key)
+                .thenComposeAsync(ignored -> writeObject(() -> cluster.store.putIfAbsent(key, bytes)), link);
     }
 
     @Override

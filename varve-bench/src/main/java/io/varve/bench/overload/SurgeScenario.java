@@ -5,30 +5,26 @@ import io.varve.bench.load.OperationLog;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.Deployment;
-import io.varve.bench.run.Scenario;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Offers half of the capacity, then three times the capacity, then half again. */
-public final class SurgeScenario implements Scenario {
+public final class SurgeScenario extends RestrictedCpuScenario {
     public static final double BASE_LOAD = 0.5;
 
     private static final double SURGE_LOAD = 3;
     private static final int BEFORE_SECONDS = 5;
     private static final int AFTER_SECONDS = 10;
 
-    private final LoadSpec spec;
-    private final int cpuCount;
     private final PhaseRecorder recorder;
     private final int endSecond;
     private final int surgeEndSecond;
 
     /** {@code spec} is a result of {@link #addSurge}. */
     public SurgeScenario(LoadSpec spec, int cpuCount) {
-        this.spec = spec;
-        this.cpuCount = cpuCount;
+        super(spec, cpuCount);
         recorder = new PhaseRecorder(spec);
         endSecond = spec.rateFactors().size();
         surgeEndSecond = endSecond - AFTER_SECONDS;
@@ -42,14 +38,8 @@ public final class SurgeScenario implements Scenario {
     }
 
     @Override
-    public int getMaxReferenceRate() {
-        return 100;
-    }
-
-    @Override
     public void runBesideLoad(Deployment deployment, RunClock clock) {
-        CompletableFuture<Void> restriction =
-                CompletableFuture.runAsync(() -> CpuAffinity.restrictNodes(deployment, clock, spec.window(), cpuCount));
+        CompletableFuture<Void> restriction = CompletableFuture.runAsync(() -> super.runBesideLoad(deployment, clock));
         recorder.recordWindow(deployment, clock, List.of(0, BEFORE_SECONDS, surgeEndSecond, endSecond)::contains);
         restriction.join();
     }

@@ -8,12 +8,16 @@ import io.varve.bench.report.Latencies;
 import io.varve.bench.report.Report;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The commits of each second of a window: acknowledgements by the time of the reply, latencies by the scheduled time. */
 final class Timeline {
     /** A second has recovered if its p99 is within this factor of the baseline's. A failed commit is infinitely slow. */
     private static final double RECOVERED_P99_FACTOR = 2;
+
+    private static final int RECOVERED_SECONDS = 3;
+    static final int PEAK_SECONDS = 5;
 
     private final long[] acknowledgedCounts;
     private final List<Latencies> latencies;
@@ -40,14 +44,22 @@ final class Timeline {
                 .orElseThrow();
     }
 
-    /** Returns the seconds from {@code startSecond} until latency stays recovered up to {@code endSecond}. */
-    int findRecoverySeconds(int startSecond, int endSecond, double baselineP99Millis) {
-        int second = endSecond;
-        while (second > startSecond
-                && latencies.get(second - 1).getMillis(99) <= RECOVERED_P99_FACTOR * baselineP99Millis) {
-            second--;
-        }
-        return second - startSecond;
+    /** Returns the highest goodput of {@link #PEAK_SECONDS} consecutive seconds. */
+    double findPeakGoodput() {
+        return IntStream.rangeClosed(0, acknowledgedCounts.length - PEAK_SECONDS)
+                .mapToDouble(start -> getGoodput(start, start + PEAK_SECONDS))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns the time until the first of {@link #RECOVERED_SECONDS} recovered seconds, or NaN if there are none. */
+    double findRecoverySeconds(int startSecond, int endSecond, double baselineP99Millis) {
+        return IntStream.rangeClosed(startSecond, endSecond - RECOVERED_SECONDS)
+                .filter(first -> latencies.subList(first, first + RECOVERED_SECONDS).stream()
+                        .allMatch(second -> second.getMillis(99) <= RECOVERED_P99_FACTOR * baselineP99Millis))
+                .mapToDouble(first -> first - startSecond)
+                .findFirst()
+                .orElse(Double.NaN);
     }
 
     Report toReport() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.engine.store.Urgency;
+import io.varve.engine.store.WriteBacklog;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
@@ -34,6 +35,9 @@ public final class LogWriter {
     /** For this long after most store requests have failed, only a full segment joins one that is in flight. */
     private static final long SERIAL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long MIN_BACKLOG_BYTES = 1 << 20;
+
+    private final WriteBacklog backlog;
     private final SegmentPacer pacer;
     private final ShardLog log;
     private final Environment environment;
@@ -48,6 +52,7 @@ public final class LogWriter {
         this.pacer = new SegmentPacer(policy, log.store().getHedgePolicy());
         this.log = log;
         this.environment = log.store().getEnvironment();
+        this.backlog = new WriteBacklog("The log of shard " + log.shard(), MIN_BACKLOG_BYTES, environment);
         this.listener = listener;
         this.open = new PendingSegment(start);
     }
@@ -80,6 +85,10 @@ public final class LogWriter {
     /** Returns the size of the inline blocks that are not durable yet. */
     public long getPendingBlockBytes() {
         return pendingBlockBytes;
+    }
+
+    public WriteBacklog getBacklog() {
+        return backlog;
     }
 
     /** Returns when the oldest unconfirmed write started. */
@@ -128,6 +137,7 @@ public final class LogWriter {
         open = new PendingSegment(pending.position.getNext(pacer.getKeyCount()));
         pending.startNanos = environment.nanoTime();
         inFlight.add(pending);
+        backlog.addWrite(pending.getSize(), pending.durable);
         // Composing routes a failure to encode the segment to the listener too: a gap would stall the log forever.
         CompletableFuture.completedFuture(pending)
                 .thenCompose(this::writeSegment)

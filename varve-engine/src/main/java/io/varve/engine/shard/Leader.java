@@ -12,7 +12,6 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
-import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.LogStatus;
@@ -26,7 +25,6 @@ final class Leader {
     private static final double MAX_DOMINANT_BACKLOG = 0.75;
 
     private static final long MAX_PENDING_INLINE_BYTES = 48 << 20;
-    private static final int OVERLOAD_RETRY_DELAY_MILLIS = 100;
 
     private final Epoch epoch;
     private final Maintenance maintenance;
@@ -58,6 +56,11 @@ final class Leader {
         }
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         long blockBytes = Requests.countBlockBytes(request);
+        Response refusal = isMutation ? epoch.getWriter().getBacklog().findRefusal(request) : null;
+        if (refusal != null) {
+            reply.complete(refusal);
+            return;
+        }
         if (!Requests.fitsInline(request, inlineCommitBytes)
                 || (blockBytes > 0 && epoch.getWriter().getPendingBlockBytes() > MAX_PENDING_INLINE_BYTES)
                 || !fairShare.tryInline(request.getDatabase(), blockBytes)) {
@@ -68,9 +71,8 @@ final class Leader {
         boolean isBacklogged = isMutation && !Requests.hasReservedCapacity(request) && exceedsBacklog(request);
         Admission.Reservation reservation = isBacklogged ? null : admission.tryAcquire(request);
         if (reservation == null) {
-            Failure.Builder failure = Failures.newFailure(
-                    FailureCode.OVERLOADED, "Shard " + epoch.getLog().shard() + " is overloaded");
-            reply.complete(Failures.newResponse(failure.setRetryDelayMs(OVERLOAD_RETRY_DELAY_MILLIS)));
+            reply.complete(
+                    Failures.newOverloadResponse("Shard " + epoch.getLog().shard() + " is overloaded"));
         } else {
             CompletableFuture<Response> result = isMutation
                     ? scheduleMutation(request)

@@ -44,6 +44,7 @@ public final class HedgePolicy {
     private static final double MAX_READ_BACK_FACTOR = 2;
     private static final double READ_BACK_FACTOR_STEP = 0.05;
 
+    private final CongestionDetector congestion = new CongestionDetector();
     private final List<LatencyWindow> readLatencies = newWindows();
     private final List<LatencyWindow> writeLatencies = newWindows();
 
@@ -123,7 +124,10 @@ public final class HedgePolicy {
     /** Returns the delay of a write's first {@link ReadBack}, or 0 if it gets none. */
     synchronized long getReadBackDelayNanos(RequestClass request) {
         long medianNanos = getWindow(request).getQuantileNanos(0.5);
-        if (!request.urgency().isCritical() || medianNanos <= MIN_HEDGE_DELAY_NANOS || credit < 0) {
+        if (!request.urgency().isCritical()
+                || medianNanos <= MIN_HEDGE_DELAY_NANOS
+                || credit < 0
+                || congestion.getQueueingNanos(request) > 0) {
             return 0;
         }
         return (long) (medianNanos * getReadBackFactor(request.urgency()));
@@ -171,6 +175,12 @@ public final class HedgePolicy {
 
     void recordLatency(RequestClass request, long latencyNanos) {
         getWindow(request).addSample(latencyNanos);
+        congestion.recordLatency(request, latencyNanos);
+    }
+
+    /** Returns the age below which an unanswered attempt is not repeated, whatever the other delays are. */
+    long getMinRepeatAgeNanos(RequestClass request) {
+        return 3 * congestion.getQueueingNanos(request);
     }
 
     private LatencyWindow getWindow(RequestClass request) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One logical store operation, made of as many hedged and retried attempts as it needs. Runs on an event loop. */
 abstract class StoreOperation<T> {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long CONGESTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_DOUBLINGS = 8;
     private static final int MAX_OUTSTANDING_ATTEMPTS = 6;
 
@@ -20,6 +21,7 @@ abstract class StoreOperation<T> {
     private Cancellable timer = () -> {};
     private int attemptCount;
     private int failureCount;
+    private long lastAttemptNanos;
     private @Nullable StorageException storageError;
 
     StoreOperation(StoreClient client, HedgePolicy.RequestClass requestClass) {
@@ -97,8 +99,15 @@ abstract class StoreOperation<T> {
         if (result.isDone()) {
             return;
         }
+        long nowNanos = client.getEnvironment().nanoTime();
+        if (attemptCount > failureCount
+                && nowNanos - lastAttemptNanos < client.getHedgePolicy().getMinRepeatAgeNanos(requestClass)) {
+            setTimer(CONGESTION_CHECK_NANOS, this::startAttempt);
+            return;
+        }
         if (attemptCount - failureCount < MAX_OUTSTANDING_ATTEMPTS && failureCount < getMaxFailureCount()) {
             attemptCount++;
+            lastAttemptNanos = nowNanos;
             sendAttempt();
         }
         long delayNanos = client.getHedgePolicy().getHedgeDelayNanos(requestClass, attemptCount);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.shard.ShardContext;
+import io.varve.engine.store.WriteBacklog;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestValidator;
@@ -25,6 +26,7 @@ import java.util.function.Function;
 public final class RequestRouter {
     private static final int MAX_UPLOAD_COUNT = 3;
     private static final long RESERVED_BYTES = 16 << 20;
+    private static final long MIN_UPLOAD_BACKLOG_BYTES = 32 << 20;
 
     private final List<ShardRoute> routes;
     private final Environment environment;
@@ -32,6 +34,7 @@ public final class RequestRouter {
     private final LeaderCaller leaderCaller;
     private final ReadRouter readRouter;
     private final BlockStore blockStore;
+    private final WriteBacklog uploadBacklog;
     private final BlockReader blockReader;
     /** Covers requests that are compressed, uploaded, held or forwarded. A local shard has its own admission. */
     private final ByteBudget budget;
@@ -54,6 +57,10 @@ public final class RequestRouter {
         leaderCaller = new LeaderCaller(environment, transport);
         readRouter = new ReadRouter(eventLoop, leaderCaller);
         blockStore = new BlockStore(context.store());
+        uploadBacklog = new WriteBacklog(
+                "The node's upload path",
+                MIN_UPLOAD_BACKLOG_BYTES,
+                context.store().getEnvironment());
         budget = new ByteBudget("requests in progress", maxPendingBytes);
         blockReader = new BlockReader(blockStore, blockCacheBytes, budget);
         stagingBudget = new ByteBudget("staged batches in progress", maxPendingBytes / 4 * 3);
@@ -163,6 +170,10 @@ public final class RequestRouter {
                     FailureCode.STORE_UNAVAILABLE,
                     "The upload generation expired during each of " + MAX_UPLOAD_COUNT + " uploads"));
         }
+        Response refusal = uploadBacklog.findRefusal(request);
+        if (refusal != null) {
+            return CompletableFuture.completedFuture(refusal);
+        }
         Request generationRequest = Request.newBuilder()
                 .setDatabase(request.getDatabase())
                 .setGetLogPosition(GetLogPosition.newBuilder().setForUpload(true))
@@ -178,9 +189,9 @@ public final class RequestRouter {
     }
 
     private CompletableFuture<Response> sendUploaded(ShardRoute route, Request request, long generation) {
-        return blockStore
-                .uploadBlocks(route.getIndex(), generation, request)
-                .handle((uploaded, error) -> error == null
+        CompletableFuture<Request> upload = blockStore.uploadBlocks(route.getIndex(), generation, request);
+        uploadBacklog.addWrite(request.getSerializedSize(), upload);
+        return upload.handle((uploaded, error) -> error == null
                         ? leaderCaller.callLeader(route, uploaded)
                         : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error)))
                 .thenCompose(Function.identity());

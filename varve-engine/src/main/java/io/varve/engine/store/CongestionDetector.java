@@ -1,0 +1,43 @@
+package io.varve.engine.store;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices within a few replies that most large writes are very slow. They are then probably queued on the node's link,
+ * where a hedge only lengthens the queue. Thread-safe.
+ */
+final class CongestionDetector {
+    private static final int MIN_WRITE_BYTES = 16 << 10;
+
+    /** With the time for each byte, this is about twelve times the usual latency of S3. */
+    private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long SLOW_NANOS_PER_BYTE = 300;
+    private static final int MAX_SCORE = 8;
+
+    /** Rises with each slow write and falls with each other one. */
+    private int score;
+
+    private long lastSlowNanos;
+
+    synchronized void recordLatency(HedgePolicy.RequestClass request, long latencyNanos) {
+        if (!isLargeWrite(request)) {
+            return;
+        }
+        if (latencyNanos > SLOW_WRITE_NANOS + SLOW_NANOS_PER_BYTE * request.byteCount()) {
+            score = Math.min(MAX_SCORE, score + 1);
+            lastSlowNanos = latencyNanos;
+        } else {
+            score = Math.max(0, score - 1);
+        }
+    }
+
+    /** Returns the time that {@code request} is expected to be queued, or zero without congestion. */
+    synchronized long getQueueingNanos(HedgePolicy.RequestClass request) {
+        return isLargeWrite(request) && score >= MAX_SCORE / 2 ? lastSlowNanos : 0;
+    }
+
+    private static boolean isLargeWrite(HedgePolicy.RequestClass request) {
+        return request.isWrite() && request.byteCount() >= MIN_WRITE_BYTES;
+    }
+}
