@@ -17,6 +17,11 @@ public interface Driver {
      */
     CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation lastCommit);
 
+    /** Returns the least number of threads that should call {@link #sendCommit}. */
+    default int getMinSenderCount() {
+        return 1;
+    }
+
     /** Stops the driver after the last reply, and returns any figures of its own. */
     Report finishRun(OperationLog log);
 }

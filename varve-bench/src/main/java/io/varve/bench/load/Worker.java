@@ -57,7 +57,8 @@ public final class Worker {
 
         int tickMicros =
                 spec.traffic().getOperationsPerSecond() / spec.workerCount() > MAX_WAKEUPS_PER_SECOND ? 1000 : 1;
-        generator.runSchedule(new RunClock(Instant.parse(input.readLine())), computeSenderCount(spec), tickMicros);
+        int senderCount = Math.max(driver.getMinSenderCount(), computeSenderCount(spec));
+        generator.runSchedule(new RunClock(Instant.parse(input.readLine())), senderCount, tickMicros);
         Report report = driver.finishRun(log);
         log.writeFile(Path.of(assignment.logFile()));
         System.out.println(report.toJson());

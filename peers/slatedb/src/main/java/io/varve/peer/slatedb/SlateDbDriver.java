@@ -50,6 +50,12 @@ public final class SlateDbDriver extends PeerDriver {
                 (endpoint, spec) -> new SlateDbDriver(endpoint, requireNonNull(descriptor.getParent()), version));
     }
 
+    /** One thread cannot make the native calls for 20,000 puts a second. */
+    @Override
+    public int getMinSenderCount() {
+        return 4;
+    }
+
     @Override
     protected CompletableFuture<?> writeBlock(LoggedOperation commit, ByteString block) {
         return database.putValue(createKey(commit), block);
