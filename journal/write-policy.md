@@ -8,12 +8,38 @@ for the slowest of the segments in flight.
 the cut and for earlier segments comes on top. The budget of 0.2 allows each of 32 shards 250 writes a second,
 to be divided between frequent segments and copies of each.
 
-**Method.** `WritePolicyModel` in `varve-bench`'s tests drives the real `LogWriter` and `HedgePolicy` in
-virtual time with the simulator's latency distributions. It has no CPU time, RPC or checkpoints, so its figures
-are lower bounds; docs/performance.md has those of real processes. Each figure is one run, of 21 virtual
-seconds for the `fleet` load. Unhedged p99s vary by about 10% between runs. Cells are p50 / p99 in ms.
+## Method
 
-## The three policies, `fleet` load
+**Virtual time.** `WritePolicyModel` in `varve-bench`'s tests drives the real `LogWriter` and `HedgePolicy` with the
+simulator's latency distributions. It has no CPU time, RPC or checkpoints, so its figures are lower bounds. Each is one
+run, of 15 or 21 virtual seconds for the `fleet` load. Unhedged p99s vary by about 10% between runs.
+
+**Real processes.** Commit c7711e3 has the switches and the script, `journal/experiments/compare-designs`. The variants of
+a comparison ran side by side, each with its own simulator, for 24 s after 12 s of warm-up. `fleet` is scaled to an eighth
+with the same load on each shard: 5,000 commits/s, 1,500 databases, 4 shards and one node. The 32-vCPU AMD EPYC virtual
+machine (JDK 17) ran other work at a lower priority, with load averages of 30 to 60. Simulator overhead p99 was 2 to 6 ms.
+Every run passed verification.
+
+Cells are p50 / p99 in ms.
+
+## The three policies on real processes
+
+| Store | One write | Serial | Pipelined | Copies | Copies and [read-backs](read-backs.md) |
+|---|---|---|---|---|---|
+| `s3` | 42 / 106 | 81 / 203 | 59 / 296 | 52 / 82, 50 / 82 | **44 / 70, 43 / 68** |
+| 2.5 times the latency | 102 / 261 | 198 / 407 | 151 / 665 | 126 / 191 | **102 / 157** |
+| 3 times slower for 200 ms, every 4 s on average | 43 / 166 to 190 | 83 / 265 | 62 / 490 | 53 / 158 | **47 / 138** |
+| `express` | 7 / 28 | 14 / 71 | 14 / 59 | 14 / 27 | **12 / 25** |
+| Writes a commit on `s3` | | 0.017 | 0.061 | 0.180 | 0.180 |
+| USD per million commits | | 0.12 | 0.35 | 0.96 | 1.00 |
+| Bytes sent per payload byte | | 1.32 | 1.32 | 3.62 | 3.61 |
+| Node cores | | 1.19 | 1.25 | 1.32 | 1.40 |
+
+Pipelining alone improves the median and, except on `express`, worsens p99. Hedging is best on every store.
+
+## The three policies in virtual time
+
+This and the following sections predate read-backs. The load is `fleet`.
 
 | Store | One write, p99 | Serial | Pipelined | Hedged |
 |---|---|---|---|---|
@@ -53,7 +79,7 @@ commits waited for the timer with nothing in flight. Cutting as soon as the pipe
 ## Large blocks
 
 At 64 KiB a commit, the limit of 1.3 bytes per payload byte excludes copies. A second attempt starts at the
-78th percentile of the latency observed for that size. For 2,000 commits/s on one database, hedging at the 80th:
+80th percentile of the latency observed for that size. For 2,000 commits/s on one database:
 
 | Segment cut at | `s3` | `s3-wide` | Writes a commit |
 |---|---|---|---|
