@@ -15,6 +15,15 @@ the takeover call to the first acknowledged commit, over 21 seeds and phases of 
 
 A cold candidate cannot meet 350 ms. A warm one costs the records' bandwidth, and memory for one checkpoint interval.
 
+Real processes confirm it: `bench failover` at 10,000 commits/s on 8 shards, by the method of
+[write-policy.md](write-policy.md#method). A cold candidate gets no records and reads nothing before its takeover. Cells
+are two runs, at load averages of 55 and 108, so compare the rows with each other and not with the targets.
+
+| Candidate | SIGTERM stall, ms | SIGKILL | SIGSTOP | Commit p99, ms | Node cores |
+|---|---|---|---|---|---|
+| Cold | 362, 511 | 1,332, 3,210 | 955, 1,337 | 1,021, 2,623 | 5.9, 5.8 |
+| Warm | 181, 155 | 511, 810 | 737, 791 | 340, 695 | 5.9, 5.8 |
+
 ## Real processes
 
 The first `bench failover` at full load had two problems that virtual time does not show. Reads reached a p99 of 0.7

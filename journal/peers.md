@@ -58,6 +58,24 @@ The catalog pointer is in memory, which saves Iceberg a round trip, and the meta
 | 500/s | 501 | 358 | 572 |
 | 2,000/s | 1,998 | 341 | 586 |
 
+## A second check
+
+Three properties of the benchmark worked against the peers. All are fixed.
+
+| Defect | Before | After |
+|---|---|---|
+| The peer had a worker's heap of about 250 MiB; now it has a node's 4 GiB | Iceberg on `s3` ran out of memory, or had a p99 of 6,795 ms | 601 ms |
+| One thread made all of SlateDB's native calls; now four do | Generator lateness p99 of 6 s at 20,000/s | 1 ms |
+| Varve's run used up the simulator's preallocated memory | Only the peer's writes met new pages | Not measured alone |
+
+No further setting clearly helped SlateDB at 64 KiB on `s3-wide`. In single runs of 15 s, p50 / p99 was 96 / 251 ms with
+the driver's defaults, 102 / 333 without the compactor, 106 / 912 with `l0_flush_parallelism` 16, and 106 / 233 with a
+`malloc` that returns no memory to the kernel.
+
+Tuning has little left to gain at 2,000 puts/s of 1 KiB. Any log with one unhedged write in flight has a p99 of about
+187 ms on `s3` and 174 ms on `s3-wide` ([virtual time](write-policy.md#method), 200 s), and SlateDB's better runs are there.
+At 20,000/s the binding still adds 28 to 108 ms at p99, so at that rate those two figures are the fairer comparison.
+
 ## Packaging
 
 A `provided` dependency would keep the peers out of the release, but every build would download them. They are modules of
