@@ -6,9 +6,10 @@ The baseline could not sustain `bench fleet` after a 12 s warm-up. `bench peak` 
 32 cores that run the workers and the simulator too, which leaves 80 µs for a commit.
 
 All figures in this entry, [threading.md](threading.md) and [jvm-options.md](jvm-options.md) come from a 32-core AMD
-EPYC virtual machine with nothing else running, on JDK 17. **Unless stated otherwise, each is one run of 5 to 9 s**, after 8 to 26 s of warm-up.
-The host withheld up to 5 cores, so differences below about 10% mean little. From step 3 on, the runs skipped the final
-verification of the store. Changes were measured in groups, and CPU time by thread name separates their effects.
+EPYC virtual machine with nothing else running, on JDK 17. **Unless stated otherwise, each is one run of 5 to 9 s**,
+after 8 to 26 s of warm-up. The host withheld up to 5 cores, so differences below about 10% mean little. From step 3 on,
+the runs skipped the final verification of the store. Changes were measured in groups, and CPU time by thread name
+separates their effects.
 
 ## Roofline
 
@@ -73,8 +74,8 @@ Cores by thread name, from `/proc`, one run each:
 | Total, and the kernel's part | 22.7, 4.2 | 24.8, 4.0 | 25.2, 4.3 |
 | p99, ms | 148 | 155 | 138 |
 
-The last run measured 20 s instead of 5, so it has more merges. It also has read-backs of log writes and the rates of
-[isolation.md](isolation.md), which the first two lack.
+These runs verified only 1% of the databases. The last measured 20 s instead of 5, so it has more merges. It also has
+read-backs of log writes and the rates of [isolation.md](isolation.md), which the first two lack.
 
 CPU time is far from proportional to the rate: the step to 370,000/s cost about 30 µs a commit, against a mean of 76,
 because wake-ups, socket calls and store requests are shared by larger batches. **The collapses had another cause.** A
@@ -98,8 +99,11 @@ Threads that a change does not affect agree within 0.4 µs.
 Three changes have no measured gain: releasing the decisions' buffers when a segment is cut, disabling Netty's leak
 detection, and limiting `Poller` to 500,000 visits a second, which matters only with a backlog.
 
-With a ramp of 9 s, 400,000/s held in one run. It collapsed in two, during which the host withheld 2 and 3 cores, and
-so did 470,000/s.
+Load shedding and the client's throttle came later. Side by side at 100,000/s, they raised the workers from 2.44 to 2.52
+cores and the node from 3.89 to 4.03, which is 2 µs a commit.
+
+With a ramp of 9 s, and before load shedding, 400,000/s held in one run. It collapsed in two, during which the host
+withheld 2 and 3 cores, and so did 470,000/s.
 
 ## Rejected
 
