@@ -58,6 +58,19 @@ class StandbyTest {
     }
 
     @Test
+    void connectionThatClosesAfterSilenceEndsTheFailureTimeout() {
+        VirtualCluster cluster = startEstablished(3);
+        long takeoverCount = cluster.countTakeovers();
+        cluster.getProcess(0).pause();
+        cluster.environment.runFor(Duration.ofMillis(305));
+        cluster.processes.values().forEach(process -> process.storeSlowdown = 0.1);
+        cluster.getProcess(0).kill();
+        cluster.environment.runFor(Duration.ofMillis(90));
+
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount + 2);
+    }
+
+    @Test
     void readsDoNotWaitTwiceForPausedLeader() {
         VirtualCluster cluster = startEstablished(3);
         VirtualLoad load = new VirtualLoad(cluster);

@@ -7,6 +7,7 @@ import io.varve.protocol.v1.IndirectProbe;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.Probe;
+import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,11 +78,21 @@ final class ProbeRound {
                 // Only a failure to reconnect distinguishes a dead process from a reset connection.
                 sendProbe(0, false);
             } else if (!hasAskedWitnesses) {
-                isClosed = Failures.hasCode(response, FailureCode.UNREACHABLE)
-                        || Failures.hasCode(response, FailureCode.CONNECTION_LOST);
+                isClosed = isConnectionFailure(response);
                 askWitnesses();
+            } else if (!isFirstAttempt && isConnectionFailure(response)) {
+                // The kernel frees a killed process's memory before it closes the sockets, which can take 300 ms.
+                isClosed = true;
+                if (timeoutResult == Result.TIMED_OUT) {
+                    finishRound(Result.CLOSED);
+                }
             }
         });
+    }
+
+    private static boolean isConnectionFailure(Response response) {
+        return Failures.hasCode(response, FailureCode.UNREACHABLE)
+                || Failures.hasCode(response, FailureCode.CONNECTION_LOST);
     }
 
     private void askWitnesses() {
