@@ -45,6 +45,44 @@ I guessed that a new process was overwhelmed by eleven shards at once. It stalle
 first use of the code. Spacing the moves also kept the node cold until the next failure: the SIGKILL stall rose from
 298 and 325 ms to 474 and 605 ms. The commit "Shorten failovers under load" has that version.
 
-Reads during a pause still miss 500 ms. A client waits 200 ms before it suspects a node, the next node waits 100 ms for
-the same leader, and the standby then needs two store round trips while it takes over. The SIGKILL stall varied from
-0.3 to 1.6 s with the host's load, and none of these changes moved it measurably.
+## Reads during a pause, and a node's return
+
+After those changes, read p99 during a pause was 643 ms and a restarted node stalled writes for up to 911 ms.
+
+| Finding | Change | Its own effect |
+|---|---|---|
+| The client waited 200 ms for the leader, and the next node 100 ms more, for each request of a read | Nodes skip a leader whose probe is overdue, and the standby catches up meanwhile | Slowest read in virtual time: 575 to 701 ms, then 386 to 563 |
+| The standby read the store even for a version that it held | It answers at once, as a leader does | 366 to 519 ms, then 255 to 321 |
+| A read that waited for an index page made the takeover apply the log twice | The takeover fails that read, and the new leader answers it | Not measured alone |
+| A node that had just joined was the standby of most shards, with no log. A SIGKILL then took 570 to 680 ms a takeover | The leader sends the log tail, and the former standby keeps its turn for 8 s | Not measured alone |
+| The 0.7 s warm-up ran only 200 to 400 commits on a busy machine: it loaded classes and compiled little. A takeover took 110 ms, and the shard then answered nothing for 700 ms | 5,000 commits, and then one shard every 150 ms. A node that is offered only idle shards skips both | Slowest commit at a return, one run each: 916 and 621 ms, then 416 and 386 |
+
+Together, three runs of `bench failover --warmup 12s`. The earlier figures come from a quieter host and from 30 s runs,
+not from alternating ones. This host withheld 2 to 3 cores on average.
+
+| ms | Before | After |
+|---|---|---|
+| Read p99 during SIGSTOP | 589 to 686 | 298, 313, 315 |
+| Stall at the return after SIGTERM | 324 to 499 | 185, 216, 255 |
+| Stall at the return after SIGKILL | 298 to 911 | 189, 263, 271 |
+| Stall after SIGTERM | 177 to 225 | 162, 185, 217 |
+| Stall after SIGSTOP | 751 to 827 | 827, 829, 965 |
+| Stall after SIGKILL | 268 to 339 | 436, 468, 484 |
+
+The cost is that a restarted node gets its shards about 3 s later, and serves block reads while it is still cold.
+
+## Why SIGKILL is not instant
+
+Linux frees a killed process's memory before it closes the sockets. For an idle JVM with a touched 4 GiB heap that took
+48 and 56 ms with huge pages, and 756 ms without. The stall is that time plus about 160 ms. A probe round also ignored a close that
+came after it had asked the witnesses, and ran to the failure timeout. With a close after 260 ms, the slowest commit in
+virtual time was 578 to 621 ms, and is 409 to 431 ms now. The runs above precede that fix. The takeover's three writes
+stay in sequence, because a leader may write only after its root swap.
+
+## 10,000 clients
+
+A client had up to three connections to a node, so 10,000 would exceed 20,000 file descriptors. A quiet client now
+sends probes on its request connection, and closes an idle block connection after 15 to 30 s. Each waiting client also asked
+the standby for the new leader every 20 ms: 60,000 requests a second from 1,200 clients (calculated). One with a single call
+now asks every 120 ms. A run with the 20 ms interval, on a machine busy with other work, reached a load average of 700 and
+did not finish. [Scale](../docs/scale.md#many-nodes) has the result on an idle machine.

@@ -62,3 +62,52 @@ than one to a resumed process. The probable cause is class loading and interpret
   learned of its loss only at its next write. Leaders now read `root` twice a second while any node is unreachable.
 - One read hedge delay of 150 ms was about the p99 of a healthy read (147 ms), and left read p99 at 458 ms during a pause.
   It is now 100 ms for a remote leader and 250 ms for a local one. The gain (426 and 452 ms) is within the noise above.
+
+## Partitions of several nodes
+
+On real machines, cutting 3 of 10 nodes off for 6 s stalled commits for 6.4 s, although clients reached every node. The
+tests had cut off one node and bypassed the client. With the client library, virtual time showed the same stall. Three
+defects combined:
+
+1. The majority rule counted a node as reachable until a probe had timed out, which took 2 to 3 s for most. The minority
+   therefore took the majority's shards.
+2. A deposed leader forwarded requests across the cut with a 30 s timeout, and its shard map omitted the leader that it
+   could not reach. The client dropped the only route that worked.
+3. If the standby was cut off too, the next candidate probed once a second and then waited 1.5 s.
+
+Now the first overdue probe starts a survey, and only nodes that answered within 300 ms count. The table has the slowest
+commit in ms, over 5 seeds with 32 shards.
+
+| Cut | Before | After | Takeovers beyond the lost shards, before | After |
+|---|---|---|---|---|
+| 3 of 10, from the other nodes | 6,068 to 6,322 | 236 to 329 | 7 to 18 | 1 or 2 |
+| 3 of 10, from the clients too | 1,490 to 2,055 | 625 to 707 | 8 to 20 | 1 or 2 |
+| 3 of 10 accept no requests | 1,066 to 2,668 | 718 to 791 | 0 | 0 |
+| 4 of 10, from the clients too | 1,543 to 2,553 | 620 to 1,179 | 14 to 22 | 1 to 3 |
+| 12 of 40, from the other nodes | 2,134 to 7,211 | 257 to 363 | 24 to 31 | 1 or 2 |
+| 12 of 40, from the clients too | 3,247 to 3,947 | 580 to 1,470 | 18 to 34 | 1 or 2 |
+
+The results above 1 s occur only with four or more lost nodes, where a shard can lose its leader and all three candidates.
+Three continuously probing candidates doubled the idle traffic of 100 nodes, from 23 to 46 requests a node and second.
+
+Mistakes on the way:
+
+- The survey first covered only the gossip neighbors. With 12 of 40 nodes cut off, that sample was too small in one seed of
+  five, which made 13 extra takeovers. It now covers 47 nodes.
+- I dropped the witnesses' confirmation as redundant. When a partition healed, probes from before timed out just as the
+  survey succeeded, and the former minority took shards from healthy leaders.
+- I counted an arriving log segment as an answer to the survey. A node that could only receive then saw a majority.
+- A handover waited for the last update to every standby, including an unreachable one: a stall of 1.8 s.
+
+## Nodes that start one after another
+
+Rebalancing after each join moves S/2 + S/3 + ... of S shards. Rebalancing when the node count has doubled would still
+move 2.7 S for 40 nodes (calculated). Waiting for the series of joins to end moves each shard at most once.
+
+| Start, in virtual time | Takeovers before | After | Balanced after the last start, before | After |
+|---|---|---|---|---|
+| 40 nodes 1.5 s apart, 128 shards | 531 | 252 | within 1.5 s | 5.6 s |
+| 64 nodes in 7 s, 64 shards | 81 | 90 | 0.9 s | 5.6 s |
+| 300 nodes in 14 s, 256 shards | 395 | 389 | 0.9 s | 5.6 s |
+
+Evenly spaced fast joins gain nothing, because the wait for 200 ms without a change already covered them.
