@@ -17,12 +17,12 @@ A cold candidate cannot meet 350 ms. A warm one costs the records' bandwidth, an
 
 Real processes confirm it: `bench failover` at 10,000 commits/s on 8 shards, by the method of
 [write-policy.md](write-policy.md#method). A cold candidate gets no records and reads nothing before its takeover. Cells
-are two runs, at load averages of 55 and 108, so compare the rows with each other and not with the targets.
+are three runs: with no other work, and at load averages of 55 and 108. Both clusters shared the machine.
 
 | Candidate | SIGTERM stall, ms | SIGKILL | SIGSTOP | Commit p99, ms | Node cores |
 |---|---|---|---|---|---|
-| Cold | 362, 511 | 1,332, 3,210 | 955, 1,337 | 1,021, 2,623 | 5.9, 5.8 |
-| Warm | 181, 155 | 511, 810 | 737, 791 | 340, 695 | 5.9, 5.8 |
+| Cold | 377, 362, 511 | 926, 1,332, 3,210 | 871, 955, 1,337 | 653, 1,021, 2,623 | 4.6, 5.9, 5.8 |
+| Warm | 128, 181, 155 | 506, 511, 810 | 672, 737, 791 | 245, 340, 695 | 5.3, 5.9, 5.8 |
 
 ## Real processes
 

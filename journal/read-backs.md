@@ -53,17 +53,28 @@ and doubled the writes.
 
 The simulator applies a write at a uniformly random instant of its latency. Nothing here shows that S3 does, and a real
 store may make an object visible only just before it replies. So I also ran a simulator that applies each write in the last
-tenth. One node and one worker, by the [same method](write-policy.md#method); one run each.
+tenth. One node and one worker, by the [same method](write-policy.md#method). Cells are two runs, the second
+on an otherwise idle machine, whose host withheld much CPU time in the 64 KiB run.
 
 | Load | Effect | Before | After | USD per million commits, before and after |
 |---|---|---|---|---|
-| `hot` on `s3` | Uniform | 51 / 85 | 42 / 68; with three copies 45 / 68 | 0.57, 0.98; with three copies 0.61 |
-| | Late | 45 / 68 | 41 / 61 | 0.55, 0.95 |
-| 64 KiB on `s3-wide` | Uniform | 66 / 127 | 48 / 97 | 0.76, 0.82 |
-| | Late | 62 / 106 | 61 / 119 | 0.75, 0.80 |
+| `hot` on `s3` | Uniform | 51 / 85, 49 / 79 | 42 / 68, 39 / 61 | 0.57, 0.98 |
+| With three copies | Uniform | | 45 / 68, 43 / 68 | 0.57, 0.61 |
+| `hot` on `s3` | Late | 45 / 68, 42 / 63 | 41 / 61, 38 / 57 | 0.55, 0.95 |
+| 64 KiB on `s3-wide` | Uniform | 66 / 127, 69 / 175 | 48 / 97, 52 / 103 | 0.76, 0.82 |
+| | Late | 62 / 106, 67 / 119 | 61 / 119, 66 / 126 | 0.75, 0.80 |
 
 **On a late store read-backs gain nothing**, but copies then do give the fastest reply, so small commits are as fast on either.
-The gain in the second row is that of five copies: in virtual time, read-backs alone leave 39 / 61 unchanged. The policy
-sends less than a third as many reads there. The last row's loss did not appear in virtual time (104 ms before, 101 after).
+The gain in the third row is that of five copies: in virtual time, read-backs alone leave 39 / 61 unchanged. The policy
+sends less than a third as many reads there. The last row's loss is unexplained: virtual time gives 104 ms before and
+101 after. On such a store, 64 KiB commits would have about half of SlateDB's p99, with no margin.
 
 **Cost.** On `fleet`, 0.11 more reads a commit, 0.04 USD per million commits, and 4 to 7% of node CPU time.
+
+**Result.** With three nodes on an otherwise idle 32-vCPU machine, one 10 s run each at commit 471cbdf:
+
+| Workload | Latency | Compared with |
+|---|---|---|
+| `fleet`, 40,000 commits/s | 44 / 68 | One write: 42 / 103. It took 0.181 writes a commit and 1.01 USD per million |
+| `hot` on `s3` | 41 / 71 | SlateDB: 73 / 270 |
+| 64 KiB on `s3-wide` | 45 / 97 | SlateDB: 84 / 226. It took 1.22 bytes per payload byte |
