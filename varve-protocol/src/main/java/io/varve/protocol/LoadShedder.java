@@ -1,5 +1,6 @@
 package io.varve.protocol;
 
+import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,13 @@ public final class LoadShedder {
         }
         double probability = (delayFactor / getTargetFactor(request) - 1) / (FULL_REFUSAL_FACTOR - 1);
         return random.get().nextDouble() < probability ? refusal : null;
+    }
+
+    /** Also makes the refusals that {@code environment} injects. */
+    public @Nullable Response findRefusal(Request request, long queueSize, Environment environment) {
+        return environment.injectsOverload() && Double.isFinite(getTargetFactor(request))
+                ? refusal
+                : findRefusal(request, queueSize, environment::getRandom);
     }
 
     private static double getTargetFactor(Request request) {

@@ -18,6 +18,7 @@ import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves requests during one epoch: admit, decide, append, and reply when durable. Confined to the event loop. */
 final class Leader {
@@ -54,38 +55,42 @@ final class Leader {
             watchers.holdRequest(request, reply, this::executeRequest);
             return;
         }
+        Response refusal = startOrRefuse(request, reply);
+        if (refusal != null) {
+            reply.complete(refusal);
+        }
+    }
+
+    /** Returns a refusal, or null after starting {@code request}. A refused request must never start (R11). */
+    private @Nullable Response startOrRefuse(Request request, CompletableFuture<Response> reply) {
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         long blockBytes = Requests.countBlockBytes(request);
         Response refusal = isMutation ? epoch.getWriter().getBacklog().findRefusal(request) : null;
         if (refusal != null) {
-            reply.complete(refusal);
-            return;
+            return refusal;
         }
         if (!Requests.fitsInline(request, inlineCommitBytes)
                 || (blockBytes > 0 && epoch.getWriter().getPendingBlockBytes() > MAX_PENDING_INLINE_BYTES)
                 || !fairShare.tryInline(request.getDatabase(), blockBytes)) {
-            reply.complete(Failures.newResponse(
-                    FailureCode.UPLOAD_REQUIRED, blockBytes + " block bytes exceed the inline budget"));
-            return;
+            return Failures.newResponse(
+                    FailureCode.UPLOAD_REQUIRED, blockBytes + " block bytes exceed the inline budget");
         }
         boolean isBacklogged = isMutation && !Requests.hasReservedCapacity(request) && exceedsBacklog(request);
         Admission.Reservation reservation = isBacklogged ? null : admission.tryAcquire(request);
         if (reservation == null) {
-            reply.complete(
-                    Failures.newOverloadResponse("Shard " + epoch.getLog().shard() + " is overloaded"));
-        } else {
-            CompletableFuture<Response> result = isMutation
-                    ? scheduleMutation(request)
-                    : epoch.readState(view -> evaluateRequest(view, request, false));
-            result.whenComplete((response, error) -> {
-                admission.release(reservation);
-                if (error == null) {
-                    reply.complete(response);
-                } else {
-                    reportError(error, reply);
-                }
-            });
+            return Failures.newOverloadResponse("Shard " + epoch.getLog().shard() + " is overloaded");
         }
+        CompletableFuture<Response> result =
+                isMutation ? scheduleMutation(request) : epoch.readState(view -> evaluateRequest(view, request, false));
+        result.whenComplete((response, error) -> {
+            admission.release(reservation);
+            if (error == null) {
+                reply.complete(response);
+            } else {
+                reportError(error, reply);
+            }
+        });
+        return null;
     }
 
     Epoch getEpoch() {

@@ -13,8 +13,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Passes requests to a shard's event loop, a few at a time, so that a backlog delays neither log writes nor replies. Measures how long they wait. Thread-safe. */
@@ -26,7 +24,6 @@ final class RequestQueue {
             Request request, CompletableFuture<Response> reply, long enqueueNanos, int queueSize, long chargedBytes) {}
 
     private final Environment environment;
-    private final Supplier<RandomGenerator> random;
     private final EventLoop eventLoop;
     private final AtomicLong freeNodeBytes;
     private final LoadShedder shedder;
@@ -43,7 +40,6 @@ final class RequestQueue {
             BiConsumer<Request, CompletableFuture<Response>> executor) {
         this.executor = executor;
         this.environment = context.store().getEnvironment();
-        this.random = environment::getRandom;
         this.eventLoop = eventLoop;
         this.freeNodeBytes = context.freeRequestBytes();
         this.shedder = new LoadShedder("Shard " + shard, LoadShedder.LOCAL_TARGET_NANOS);
@@ -55,7 +51,7 @@ final class RequestQueue {
         if (count > MAX_TASK_COUNT && freeNodeBytes.get() <= 0 && !Requests.hasReservedCapacity(request)) {
             return Failures.newOverloadResponse("The node has no memory for more requests");
         }
-        return shedder.findRefusal(request, count, random);
+        return shedder.findRefusal(request, count, environment);
     }
 
     CompletableFuture<Response> submitRequest(Request request) {

@@ -43,6 +43,6 @@ public final class WriteBacklog {
 
     public @Nullable Response findRefusal(Request request) {
         long backlogBytes = pendingBytes.get();
-        return backlogBytes > minBytes ? shedder.findRefusal(request, backlogBytes, environment::getRandom) : null;
+        return shedder.findRefusal(request, backlogBytes > minBytes ? backlogBytes : 0, environment);
     }
 }

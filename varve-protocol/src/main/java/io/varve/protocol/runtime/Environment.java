@@ -22,4 +22,9 @@ public interface Environment {
 
     /** Returns the executor for CPU-bound work that is too long for an event loop. */
     Executor getBackgroundExecutor();
+
+    /** Returns whether an overload check must refuse. A simulation has too little load to reach those paths otherwise. */
+    default boolean injectsOverload() {
+        return false;
+    }
 }

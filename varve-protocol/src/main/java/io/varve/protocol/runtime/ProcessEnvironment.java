@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -15,6 +16,7 @@ public final class ProcessEnvironment implements Environment {
     private final long monotonicOffsetNanos;
     private final Set<Loop> pausedLoops = new LinkedHashSet<>();
     private LongSupplier stallNanos = () -> 0;
+    private BooleanSupplier overloadInjector = () -> false;
     private long wallOffsetMillis;
     private boolean isPaused;
     private boolean isKilled;
@@ -53,6 +55,15 @@ public final class ProcessEnvironment implements Environment {
     /** Sets how long a thread stalls before each task, while the other threads of the process continue. */
     public void setStallNanos(LongSupplier supplier) {
         stallNanos = supplier;
+    }
+
+    public void setOverloadInjector(BooleanSupplier injector) {
+        overloadInjector = injector;
+    }
+
+    @Override
+    public boolean injectsOverload() {
+        return overloadInjector.getAsBoolean();
     }
 
     @Override

@@ -38,6 +38,7 @@ final class FaultScheduler {
         PAUSE,
         /** Single threads stall, so that the threads of the process interleave in unusual orders. */
         THREAD_STALLS,
+        OVERLOAD,
         CLOCK_JUMP,
         ISOLATION,
         /** Nodes cannot reach the process but some workers can, so a deposed leader keeps receiving requests. */
@@ -103,6 +104,7 @@ final class FaultScheduler {
         messageFaults.clear();
         for (SimulatedProcess process : cluster.getProcesses()) {
             process.getEnvironment().setStallNanos(() -> 0);
+            process.getEnvironment().setOverloadInjector(() -> false);
             process.getEnvironment().resume();
             // With the greatest skew on all clocks, no new request id is below a ledger horizon (R8).
             process.getEnvironment().setWallOffsetMillis(maxSkewMillis);
@@ -252,6 +254,10 @@ final class FaultScheduler {
                         ? sampler.drawDuration(1, 2000).toNanos()
                         : 0);
                 scheduleEnd(description, () -> processEnvironment.setStallNanos(() -> 0));
+            }
+            case OVERLOAD -> {
+                processEnvironment.setOverloadInjector(() -> sampler.drawBoolean(0.2));
+                scheduleEnd(description, () -> processEnvironment.setOverloadInjector(() -> false));
             }
             case ISOLATION -> scheduleEnd(description, dropMessages(message -> message.involves(address)));
             case PARTITION_FROM_NODES -> scheduleEnd(description, partitionFromNodes(process));

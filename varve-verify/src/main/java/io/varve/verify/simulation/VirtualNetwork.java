@@ -26,6 +26,7 @@ final class VirtualNetwork {
 
     private final VirtualEnvironment environment;
     private final Trace trace;
+    private final RefusalInvariant refusalInvariant;
     private final FaultRules<Message, MessageFault> faults;
     private final Map<String, Listener> listenersByAddress = new HashMap<>();
 
@@ -34,6 +35,7 @@ final class VirtualNetwork {
     VirtualNetwork(VirtualEnvironment environment, Trace trace) {
         this.environment = environment;
         this.trace = trace;
+        this.refusalInvariant = new RefusalInvariant(trace);
         faults = new FaultRules<>(trace, "message_fault");
     }
 
@@ -42,7 +44,9 @@ final class VirtualNetwork {
     }
 
     void addListener(SimulatedProcess process, RequestHandler handler) {
-        listenersByAddress.put(process.getAddress(), new Listener(process, handler, new LinkedHashSet<>()));
+        listenersByAddress.put(
+                process.getAddress(),
+                new Listener(process, refusalInvariant.observeHandler(handler), new LinkedHashSet<>()));
     }
 
     /** Resets the connections to {@code address}, and refuses new ones. */

@@ -1,0 +1,46 @@
+package io.varve.verify.simulation;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+
+/** Checks that a commit refused for overload has no effect (R11). A client's re-send would hide one from the history. */
+final class RefusalInvariant {
+    private final Trace trace;
+
+    /** By request id, the deliveries to any node that were not refused. */
+    private final Multiset<String> unrefusedDeliveries = HashMultiset.create();
+
+    RefusalInvariant(Trace trace) {
+        this.trace = trace;
+    }
+
+    RequestHandler observeHandler(RequestHandler handler) {
+        return request -> {
+            // A key or a transaction can also replay the result of another request.
+            if (!request.hasCommit()
+                    || request.getCommit().hasTransaction()
+                    || !request.getIdempotencyKey().isEmpty()) {
+                return handler.handle(request);
+            }
+            unrefusedDeliveries.add(request.getRequestId());
+            CompletableFuture<Response> reply = handler.handle(request);
+            reply.thenAccept(response -> checkResponse(request.getRequestId(), response));
+            return reply;
+        };
+    }
+
+    private void checkResponse(String requestId, Response response) {
+        if (Failures.hasCode(response, FailureCode.OVERLOADED)) {
+            unrefusedDeliveries.remove(requestId);
+        } else if (response.getReplayed() && response.hasReceipt() && unrefusedDeliveries.count(requestId) == 1) {
+            trace.addViolation(
+                    "REFUSED_COMMIT_APPLIED",
+                    "Request " + requestId + " was replayed, but all of its other attempts were refused");
+        }
+    }
+}
