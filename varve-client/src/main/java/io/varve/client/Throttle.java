@@ -30,8 +30,8 @@ final class Throttle implements Poller.Task {
     private static final double FAST_INCREASE_PER_POLL = 1.03;
     private static final long LIMIT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A burst that the shard completes within this time loses no call. */
-    private static final long MAX_BURST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A burst, or a node with cold code, loses no call that it delays by less than this. */
+    private static final long MAX_BURST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     /** Applies from when a call has exceeded the longer time until the queue is empty. */
     private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -154,7 +154,7 @@ final class Throttle implements Poller.Task {
         if (waiters.isEmpty() || ++permitCount % OLDEST_CALL_INTERVAL == 0) {
             return retainedWaiters.removeFirst();
         }
-        return poller.getTimeNanos() - retainedWaiters.getLast().enqueueNanos < MAX_BURST_WAIT_NANOS
+        return poller.getTimeNanos() - retainedWaiters.getLast().enqueueNanos < MAX_BURST_WAIT_NANOS / 2
                 ? retainedWaiters.removeLast()
                 : waiters.remove();
     }

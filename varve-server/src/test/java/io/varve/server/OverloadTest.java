@@ -47,10 +47,10 @@ class OverloadTest {
 
     @Test
     void keepsGoodputAtThreeTimesCapacityAndRecovers() {
-        List<CompletableFuture<Result>> onset = offerCommits(3 * CAPACITY, 7, false);
+        List<CompletableFuture<Result>> onset = offerCommits(3 * CAPACITY, 9, false);
         int initialAcknowledgedCount = acknowledgedCount;
         long initialResendCount = client.getCounters().resendCount();
-        List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 5, false);
+        List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 3, false);
         assertThat(acknowledgedCount).isGreaterThan(12 * CAPACITY * 9 / 10);
         assertThat(client.getCounters().resendCount() - initialResendCount)
                 .isLessThan((acknowledgedCount - initialAcknowledgedCount) / 5);
@@ -99,7 +99,7 @@ class OverloadTest {
 
     @Test
     void retainsKeyedCommitsBehindNewOnes() {
-        List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 6, true);
+        List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 7, true);
         offerCommits(CAPACITY / 3, 4, true);
         List<Result> later = awaitResults(offerCommits(CAPACITY / 3, 1, true));
 
