@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,22 @@ final class RuleScenarioTest extends ScenarioTestBase {
         waitUntil(() -> getCount("deleted.data") > 0);
 
         assertThat(readTable()).containsExactly("a");
+    }
+
+    /** R11. The commits are inline and uploaded ones, and meet each overload check in turn. */
+    @Test
+    void commitRefusedForOverloadHasNoEffect() {
+        for (int checkIndex = 0; checkIndex < 4; checkIndex++) {
+            AtomicInteger remainingChecks = new AtomicInteger(checkIndex / 2);
+            findLeader().getEnvironment().setOverloadInjector(() -> remainingChecks.getAndDecrement() == 0);
+            byte[] content = new byte[1 + checkIndex % 2 * SimulationSettings.INLINE_COMMIT_BYTES];
+            environment.getRandom().nextBytes(content);
+
+            assertThat(await(database.newCommit().addBlock(TABLE, content).commitAsync())
+                            .replayed())
+                    .isFalse();
+            assertThat(remainingChecks.get()).isNegative();
+        }
     }
 
     /** R3. */
