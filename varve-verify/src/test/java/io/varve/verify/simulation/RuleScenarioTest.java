@@ -37,7 +37,7 @@ final class RuleScenarioTest extends ScenarioTestBase {
         assertThat(readTable()).containsExactly("a");
     }
 
-    /** R11. The commits are inline and uploaded ones, and meet each overload check in turn. */
+    /** R11, which {@link RefusalInvariant} checks. Inline and uploaded commits meet each overload check in turn. */
     @Test
     void commitRefusedForOverloadHasNoEffect() {
         for (int checkIndex = 0; checkIndex < 4; checkIndex++) {
@@ -46,9 +46,7 @@ final class RuleScenarioTest extends ScenarioTestBase {
             byte[] content = new byte[1 + checkIndex % 2 * SimulationSettings.INLINE_COMMIT_BYTES];
             environment.getRandom().nextBytes(content);
 
-            assertThat(await(database.newCommit().addBlock(TABLE, content).commitAsync())
-                            .replayed())
-                    .isFalse();
+            await(database.newCommit().addBlock(TABLE, content).commitAsync());
             assertThat(remainingChecks.get()).isNegative();
         }
     }
