@@ -77,6 +77,7 @@ final class ProbeRound {
             } else if (isFirstAttempt && Failures.hasCode(response, FailureCode.CONNECTION_LOST)) {
                 // Only a failure to reconnect distinguishes a dead process from a reset connection.
                 sendProbe(0, false);
+                askWitnesses();
             } else if (!hasAskedWitnesses) {
                 isClosed = isConnectionFailure(response);
                 askWitnesses();
@@ -96,7 +97,7 @@ final class ProbeRound {
     }
 
     private void askWitnesses() {
-        if (isFinished) {
+        if (isFinished || hasAskedWitnesses) {
             return;
         }
         hasAskedWitnesses = true;
