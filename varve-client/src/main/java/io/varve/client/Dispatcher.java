@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class Dispatcher {
     private final Router router;
     private final RetryPolicy retryPolicy;
     private final ResendBudget resendBudget = new ResendBudget();
+    private final AtomicBoolean largeBlockFlag = new AtomicBoolean();
     private final StagingBudget stagingBudget;
     private final LogPositionFetcher logPositionFetcher;
     private final ClientCounters.Recorder counters = new ClientCounters.Recorder();
@@ -195,6 +197,11 @@ final class Dispatcher {
 
     Environment getEnvironment() {
         return environment;
+    }
+
+    /** Is set once {@link Snapshot#readBlockAsync} has read a large block. */
+    AtomicBoolean getLargeBlockFlag() {
+        return largeBlockFlag;
     }
 
     ResendBudget getResendBudget() {

@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import io.varve.protocol.Limits;
+import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListTables;
 import io.varve.protocol.v1.ReadBlock;
@@ -9,10 +10,14 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SnapshotDescriptor;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** One immutable version of a database. It is thread-safe and holds no resources. */
 public final class Snapshot {
+    /** A node reserves the declared size for each read in progress, so it runs only about 90 of the maximum size at once. */
+    private static final int SMALL_BLOCK_BYTES = 256 << 10;
+
     private final Database database;
     private final long version;
     private final Instant commitTime;
@@ -63,7 +68,23 @@ public final class Snapshot {
     }
 
     public CompletableFuture<byte[]> readBlockAsync(String table, long blockId) {
-        return startReadBlock(table, blockId, Limits.MAX_STORED_BLOCK_BYTES, Snapshot::decodeContent)
+        AtomicBoolean hasLargeBlocks = database.getDispatcher().getLargeBlockFlag();
+        if (hasLargeBlocks.get()) {
+            return readBlockAsync(table, blockId, Limits.MAX_STORED_BLOCK_BYTES);
+        }
+        return readBlockAsync(table, blockId, SMALL_BLOCK_BYTES).exceptionallyCompose(error -> {
+            if (!(Futures.unwrapCause(error) instanceof InvalidRequestException)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            return readBlockAsync(table, blockId, Limits.MAX_STORED_BLOCK_BYTES).thenApply(content -> {
+                hasLargeBlocks.set(true);
+                return content;
+            });
+        });
+    }
+
+    private CompletableFuture<byte[]> readBlockAsync(String table, long blockId, int maxStoredSize) {
+        return startReadBlock(table, blockId, maxStoredSize, Snapshot::decodeContent)
                 .toFuture();
     }
 

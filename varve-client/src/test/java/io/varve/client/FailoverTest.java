@@ -12,12 +12,17 @@ import static io.varve.protocol.v1.Request.OperationCase.GET_SNAPSHOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.ScriptedCluster.Attempt;
+import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
+import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SnapshotDescriptor;
 import java.time.Duration;
@@ -52,6 +57,26 @@ class FailoverTest {
         environment.await(database.newCommit().addBlock("events", content).commitAsync());
 
         assertThat(cluster.getAttempts(COMMIT)).extracting(Attempt::address).containsExactly(LEADER, LOCAL);
+    }
+
+    @Test
+    void declaresMaximumBlockSizeOnlyAfterLargeBlock() {
+        NewBlock.Builder block = BlockCodec.compressBlock(new byte[3]);
+        BlockContent.Builder content = BlockContent.newBuilder().setData(block.getData());
+        content.getBlockBuilder().setUncompressedSize(3).setContentHash(block.getContentHash());
+        cluster.respond(GET_SNAPSHOT, SNAPSHOT);
+        cluster.respond(
+                Request.OperationCase.READ_BLOCK,
+                newFailure(FailureCode.INVALID_ARGUMENT),
+                Response.newBuilder().setBlockContent(content).build());
+        Snapshot snapshot = environment.await(database.getSnapshotAsync());
+
+        assertThat(environment.await(snapshot.readBlockAsync("events", 1))).hasSize(3);
+        assertThat(environment.await(snapshot.readBlockAsync("events", 1))).hasSize(3);
+
+        assertThat(cluster.getAttempts(Request.OperationCase.READ_BLOCK))
+                .extracting(attempt -> attempt.request().getReadBlock().getMaxStoredSize())
+                .containsExactly(256 << 10, Limits.MAX_STORED_BLOCK_BYTES, Limits.MAX_STORED_BLOCK_BYTES);
     }
 
     @Test
