@@ -29,18 +29,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One node process in virtual time, with its own connection to the store and to the network. */
 final class VirtualProcess implements Environment, EventLoop, Transport, ObjectStore {
     private static final long NETWORK_DELAY_NANOS = 250_000;
+    private static final long SLOW_KEY_DELAY_NANOS = 500_000_000;
 
     final String address;
     Node node;
     boolean isKilled;
     /** Multiplies the latency of the store. */
     double storeSlowdown = 1;
+
+    /** Selects the keys whose creation takes half a second longer. */
+    Predicate<String> isSlowKey = key -> false;
 
     boolean isStoreReachable = true;
     CompletableFuture<Void> warmUp = CompletableFuture.completedFuture(null);
@@ -188,7 +193,9 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
         Executor link =
                 linkNanosPerByte == 0 ? Runnable::run : task -> schedule(linkIdleNanos - environment.nanoTime(), task);
         return CompletableFuture.completedFuture(key)
-                .thenComposeAsync(ignored -> writeObject(() -> cluster.store.putIfAbsent(key, bytes)), link);
+                .thenComposeAsync(
+                        ignored -> writeObject(() -> cluster.store.putIfAbsent(key, bytes)),
+                        isSlowKey.test(key) ? task -> schedule(SLOW_KEY_DELAY_NANOS, task) : link);
     }
 
     @Override

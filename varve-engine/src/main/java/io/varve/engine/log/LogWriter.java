@@ -49,9 +49,9 @@ public final class LogWriter {
     private long pendingBlockBytes;
 
     public LogWriter(ShardLog log, LogPosition start, WritePolicy policy, Listener listener) {
-        this.pacer = new SegmentPacer(policy, log.store().getHedgePolicy());
         this.log = log;
         this.environment = log.store().getEnvironment();
+        this.pacer = new SegmentPacer(policy, log.store().getHedgePolicy(), environment.nanoTime());
         this.backlog = new WriteBacklog("The log of shard " + log.shard(), MIN_BACKLOG_BYTES, environment);
         this.listener = listener;
         this.open = new PendingSegment(start);
@@ -134,7 +134,7 @@ public final class LogWriter {
             return;
         }
         PendingSegment pending = open;
-        open = new PendingSegment(pending.position.getNext(pacer.getKeyCount()));
+        open = new PendingSegment(pending.position.getNext(pacer.getKeyCount(environment.nanoTime())));
         pending.startNanos = environment.nanoTime();
         inFlight.add(pending);
         backlog.addWrite(pending.getSize(), pending.durable);
@@ -156,6 +156,7 @@ public final class LogWriter {
         pending.records.clear();
         return log.writeSegment(segment, pending.blocks, urgency).thenAccept(isOwn -> {
             if (isOwn) {
+                pacer.recordWrite(pending.getSize(), pending.startNanos, environment.nanoTime());
                 pending.confirmed = segment;
                 advanceDurablePosition();
             } else {

@@ -30,13 +30,15 @@ final class SegmentPacer {
 
     private final WritePolicy policy;
     private final HedgePolicy hedgePolicy;
+    private final SlowKeyDetector slowKeyDetector;
     private long lastCutNanos;
     private double meanDecisionCount;
     private double meanSegmentBytes;
 
-    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy) {
+    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, long nowNanos) {
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
+        slowKeyDetector = new SlowKeyDetector(nowNanos);
     }
 
     static boolean isFull(long segmentBytes) {
@@ -61,11 +63,15 @@ final class SegmentPacer {
                 - nowNanos;
     }
 
-    /** Returns the number of keys for the next slot. Hedges need keys of their own if the store refuses overlapping writes. */
-    int getKeyCount() {
-        return policy != WritePolicy.HEDGED || hedgePolicy.getConflictRate() < MULTI_KEY_CONFLICT_RATE
-                ? 1
-                : ShardLayout.MAX_KEYS_PER_SLOT;
+    /** Returns the number of keys for the next slot. Hedges need keys of their own if they cannot win on the first. */
+    int getKeyCount(long nowNanos) {
+        boolean needsMoreKeys =
+                hedgePolicy.getConflictRate() >= MULTI_KEY_CONFLICT_RATE || slowKeyDetector.hasSlowKeys(nowNanos);
+        return policy == WritePolicy.HEDGED && needsMoreKeys ? ShardLayout.MAX_KEYS_PER_SLOT : 1;
+    }
+
+    void recordWrite(long segmentBytes, long startNanos, long endNanos) {
+        slowKeyDetector.recordWrite(segmentBytes, startNanos, endNanos, hedgePolicy.getWriteLatencyNanos());
     }
 
     /** Records a cut and returns the urgency of the segment's write. */
