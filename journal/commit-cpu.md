@@ -105,6 +105,9 @@ cores and the node from 3.89 to 4.03, which is 2 µs a commit.
 With a ramp of 9 s, and before load shedding, 400,000/s held in one run. It collapsed in two, during which the host
 withheld 2 and 3 cores, and so did 470,000/s.
 
+`hot --rate 20000 --workers 8` acknowledged 20,010 commits/s on one database with a p99 of 73 ms, in one run of 8 s on a
+shared machine. The event loops used 0.56 cores.
+
 ## Rejected
 
 - zstd level -1 compressed the benchmark's small blocks to the same size in 11 µs instead of 19 (on a loaded machine).
