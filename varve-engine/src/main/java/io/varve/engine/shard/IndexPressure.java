@@ -12,8 +12,8 @@ final class IndexPressure {
     /** Every lookup tests each run of its family. A family of 100 million entries has about 11 once merges end. */
     private static final int MAX_RUN_COUNT = 48;
 
-    /** All shards share the node's counter, so most commits must not write it. */
-    private static final double MAX_UNCHARGED_GROWTH = 0.01;
+    /** All shards share the node's counter, so a shard reserves ahead and most commits do not write it. */
+    private static final double RESERVATION_FACTOR = 1.01;
 
     private final Index index;
     private final IndexWriter indexWriter;
@@ -38,8 +38,9 @@ final class IndexPressure {
     /** A shard may hold as much as the node has free, so one whose checkpoints hang leaves room for the others. */
     double measureMemoryBacklog() {
         long byteCount = isClosed ? 0 : index.getMemoryTableBytes();
-        if (byteCount < chargedBytes || byteCount > chargedBytes * (1 + MAX_UNCHARGED_GROWTH)) {
-            chargeBytes(byteCount);
+        long reservationBytes = (long) (byteCount * RESERVATION_FACTOR);
+        if (chargedBytes < byteCount || chargedBytes > reservationBytes) {
+            chargeBytes(reservationBytes);
         }
         return (double) byteCount / Math.max(1, Math.min(MAX_MEMORY_TABLE_BYTES, freeNodeBytes.get()));
     }
