@@ -47,7 +47,7 @@
       <testResource>
         <directory>../varve-cli/src/main/resources</directory>
         <includes>
-          <include>logback.xml</include>
+          <include>META-INF/services/ch.qos.logback.classic.spi.Configurator</include>
         </includes>
       </testResource>
     </testResources>

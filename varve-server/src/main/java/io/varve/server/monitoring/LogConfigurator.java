@@ -1,4 +1,4 @@
-package io.varve.cli;
+package io.varve.server.monitoring;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -45,6 +45,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         encoder.setCharset(StandardCharsets.UTF_8);
         ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
         appender.setContext(loggers);
+        appender.setName("STDERR");
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
         appender.start();
