@@ -105,6 +105,9 @@ cores and the node from 3.89 to 4.03, which is 2 µs a commit.
 With a ramp of 9 s, and before load shedding, 400,000/s held in one run. It collapsed in two, during which the host
 withheld 2 and 3 cores, and so did 470,000/s.
 
+With load shedding, and other processes using about 6 cores, an offer of 400,000/s did not collapse: 368,000/s were
+acknowledged with a p50 of 196 ms, and 6% failed.
+
 `hot --rate 20000 --workers 8` acknowledged 20,010 commits/s on one database with a p99 of 73 ms, in one run of 8 s on a
 shared machine. The event loops used 0.56 cores.
 
