@@ -55,7 +55,7 @@ DuckDB's driver spends 0.13 to 0.2 s registering a flight recorder event. It has
 | Change | Effect |
 |---|---|
 | Blocks stay compressed until shortly before use, and decompress into pooled arrays. Strings go to DuckDB concatenated | A quarter fewer profile samples, and **no gain in time**: 2.6 to 2.9 s |
-| [Four connections](block-scans.md), and reused string buffers | 2.9 to 2.2 s (separate runs) |
+| Four connections, and reused string buffers | 2.9 to 2.2 s (separate runs) |
 | Eight connections | None. Removed |
 | Allocation buffers of 128 KiB. By default the threads' buffers filled 537 MB before the first block arrived | 2.31 to 2.20 s |
 | Transparent huge pages | 2.20 to 1.55 s |
