@@ -76,8 +76,16 @@ The cost is that a restarted node gets its shards about 3 s later, and serves bl
 Linux frees a killed process's memory before it closes the sockets. For an idle JVM with a touched 4 GiB heap that took
 48 and 56 ms with huge pages, and 756 ms without. The stall is that time plus about 160 ms. A probe round also ignored a close that
 came after it had asked the witnesses, and ran to the failure timeout. With a close after 260 ms, the slowest commit in
-virtual time was 578 to 621 ms, and is 409 to 431 ms now. The runs above precede that fix. The takeover's three writes
-stay in sequence, because a leader may write only after its root swap.
+virtual time was 578 to 621 ms, and is 409 to 431 ms now. The runs above precede that fix. Two runs after it, at a load
+average of about 60, stalled for 576 and 617 ms, so **the 350 ms target is not confirmed**. In the first, detection took 308 ms
+and the takeovers 119 to 194 ms. The takeover's three writes stay in sequence, because a leader may write only after its root swap.
+
+## Block reads behind the response budget
+
+A read of a block of unknown size reserved 4 MiB of the node's response budget, which then admitted about 90 at once.
+Any slow period left a backlog that took seconds to drain. `readBlockAsync` now declares 256 KiB until the client has met a larger
+block. In one run each, block read p99 fell from 2,703 to 142 ms, and read p99 during SIGSTOP from 1,389 to 302 ms.
+The first run also had a shorter warm-up (4 s against 10 s).
 
 ## 10,000 clients
 
