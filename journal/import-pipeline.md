@@ -23,7 +23,8 @@ The rest of the distance to 2 s was not investigated. All batches use one connec
 
 The first tenth includes filling the pipeline, which flatters the ratio, so the benchmark prints every tenth. For
 2 GB in 5,000 batches, on a busy machine (load average 97), they took 1.59, 0.30, 0.41, 0.31, 0.48, 0.29, 0.34, 0.26,
-0.30 and 0.27 s, and the import 4.8 s. Why that first tenth is so slow is not known.
+0.30 and 0.27 s, and the import 4.8 s. After a warm-up import of the same size, the first tenth took 0.58 s and the
+others 0.18 to 0.35 s (load average 20), so cold JVMs are not the whole cause. The benchmark also compares the last tenth with the second.
 
 ## Under faults
 

@@ -28,8 +28,8 @@ each on a busy 32-core machine (load average 87 and 111). The first row is the s
 | One decision | 541 ms | 525 ms | 83 ms, 516 ms |
 | 128 KiB every 10 ms | 724 ms | 111 ms | 90 ms, 99 ms |
 
-**Still one decision:** removals, blocks in the commit request itself, a rollback, and deleting the entries of an
-abandoned commit. Each is bounded by 100,000 entries, and none was measured at that size.
+Removals, the commit's own blocks and the undo of an abandoned commit [later got steps too](isolation.md#commits-of-many-blocks).
+A rollback is still one decision, and was not measured at its limit of 100,000 batches.
 
 ## The digest
 
