@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import org.jspecify.annotations.Nullable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -22,8 +23,11 @@ final class FairShare {
 
     private static final double MIN_INLINE_BYTES_PER_SECOND = 4 << 20;
 
-    /** Covers 20,000 commits/s of 1 KiB, and leaves segments below their full size. */
-    private static final double MIN_LOG_BYTES_PER_SECOND = 32 << 20;
+    /** Covers 40,000 commits/s of 1 KiB, which cost the other databases little. */
+    private static final double MIN_LOG_BYTES_PER_SECOND = 64 << 20;
+
+    /** About 100 ms of small commits. A longer queue makes the whole node's garbage collections slow. */
+    private static final int MAX_QUEUE_LENGTH = 4096;
 
     /** The time constant of the exponential decay of all rates. */
     private static final double DECAY_SECONDS = 0.25;
@@ -47,6 +51,7 @@ final class FairShare {
     private final EventLoop eventLoop;
     private final Map<String, Usage> usageByDatabase = new HashMap<>();
     private final Map<String, Queue<Runnable>> queuesByDatabase = new HashMap<>();
+    private volatile @Nullable String fullQueueDatabase;
     private double totalLogRate;
     private long rescaleNanos;
 
@@ -94,15 +99,23 @@ final class FairShare {
         return exceedsShare(database, 0);
     }
 
+    /** Returns whether further mutations of {@code database} should be refused. Any thread may call this. */
+    boolean hasFullQueue(String database) {
+        return database.equals(fullQueueDatabase);
+    }
+
     boolean mustWait(String database) {
         return queuesByDatabase.containsKey(database) || exceedsShare(database, MIN_LOG_BYTES_PER_SECOND);
     }
 
-    /** Runs {@code mutation} once its database is within its share. {@link Admission} bounds the waiting mutations. */
+    /** Runs {@code mutation} once its database is within its share. */
     void enqueueMutation(String database, Runnable mutation) {
         Queue<Runnable> queue = queuesByDatabase.get(database);
         if (queue != null) {
             queue.add(mutation);
+            if (queue.size() >= MAX_QUEUE_LENGTH) {
+                fullQueueDatabase = database;
+            }
             return;
         }
         Queue<Runnable> newQueue = new ArrayDeque<>(List.of(mutation));
@@ -113,6 +126,9 @@ final class FairShare {
     private void drainQueue(String database, Queue<Runnable> queue) {
         while (!queue.isEmpty() && !exceedsShare(database, MIN_LOG_BYTES_PER_SECOND)) {
             queue.remove().run();
+        }
+        if (queue.size() < MAX_QUEUE_LENGTH && hasFullQueue(database)) {
+            fullQueueDatabase = null;
         }
         if (queue.isEmpty()) {
             queuesByDatabase.remove(database);

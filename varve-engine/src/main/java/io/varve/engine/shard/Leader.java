@@ -93,6 +93,13 @@ final class Leader {
         return null;
     }
 
+    /** Returns whether {@code request} would add to the full queue of its database. Any thread may call this. */
+    boolean exceedsFairShare(Request request) {
+        return fairShare.hasFullQueue(request.getDatabase())
+                && Requests.getKind(request) == Requests.Kind.MUTATION
+                && !Requests.hasReservedCapacity(request);
+    }
+
     Epoch getEpoch() {
         return epoch;
     }

@@ -60,7 +60,7 @@ class FairShareTest {
 
     @Test
     void floodOfSmallCommitsWaitsInOrderWhileNeighborsDoNot() {
-        sendCommits(6, 15 << 10, SMALL_BYTES);
+        sendCommits(12, 15 << 10, SMALL_BYTES);
 
         assertCommitted(neighborResponses);
         assertThat(floodResponses.get(floodResponses.size() - 1)).isNotDone();
@@ -87,6 +87,21 @@ class FairShareTest {
         }
         assertThat(fairShare.mustWait("flood")).isTrue();
         assertThat(fairShare.mustWait(NEIGHBOR + 0)).isFalse();
+    }
+
+    @Test
+    void fullQueueRefusesOnlyItsDatabaseAndBeforeTheEventLoop() {
+        sendCommits(12, 15 << 10, SMALL_BYTES);
+        for (int index = 0; index < 5000; index++) {
+            floodResponses.add(leader.shard.executeAsLeader(fixture.newCommit().build()));
+        }
+        environment.runFor(Duration.ZERO);
+
+        assertThat(leader.shard.executeAsLeader(fixture.newCommit().build()))
+                .isCompletedWithValueMatching(response -> Failures.hasCode(response, FailureCode.OVERLOADED));
+        assertThat(leader.execute(fixture.newCommit().setDatabase(NEIGHBOR)).hasReceipt()).isTrue();
+        environment.await(Futures.collectResults(floodResponses));
+        assertThat(leader.execute(fixture.newCommit()).getReceipt().getVersion()).isEqualTo(floodResponses.size() + 1);
     }
 
     /** Sends commits for 250 ms, and then waits for two store round trips. The neighbor sends 500 a second, or none. */
