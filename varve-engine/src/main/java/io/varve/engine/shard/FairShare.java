@@ -1,6 +1,5 @@
 package io.varve.engine.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits one database's share of a shard's log while other databases use it, because every commit waits for all earlier
@@ -23,11 +23,14 @@ final class FairShare {
 
     private static final double MIN_INLINE_BYTES_PER_SECOND = 4 << 20;
 
-    /** Covers 40,000 commits/s of 1 KiB, which cost the other databases little. */
-    private static final double MIN_LOG_BYTES_PER_SECOND = 64 << 20;
+    /** Covers 30,000 commits/s of 1 KiB, which cost the other databases little. */
+    private static final double MIN_LOG_BYTES_PER_SECOND = 48 << 20;
 
     /** About 100 ms of small commits. A longer queue makes the whole node's garbage collections slow. */
     private static final int MAX_QUEUE_LENGTH = 4096;
+
+    /** About 10 ms of decisions. A node without CPU time to spare reaches this before any byte limit. */
+    private static final int MAX_SHARD_QUEUE_LENGTH = 1024;
 
     /** The time constant of the exponential decay of all rates. */
     private static final double DECAY_SECONDS = 0.25;
@@ -52,6 +55,7 @@ final class FairShare {
     private final Map<String, Usage> usageByDatabase = new HashMap<>();
     private final Map<String, Queue<Runnable>> queuesByDatabase = new HashMap<>();
     private volatile @Nullable String fullQueueDatabase;
+    private volatile @Nullable String floodingDatabase;
     private double totalLogRate;
     private long rescaleNanos;
 
@@ -79,6 +83,10 @@ final class FairShare {
         usage.logRate += rate;
         usage.lastUseNanos = nowNanos;
         totalLogRate += rate;
+        boolean isFlooding = exceedsShare(usage, 0, MIN_INLINE_BYTES_PER_SECOND);
+        if (isFlooding != database.equals(floodingDatabase)) {
+            floodingDatabase = isFlooding ? database : null;
+        }
         if (2 * usage.logRate > totalLogRate) {
             majorityDatabase = database;
         }
@@ -100,8 +108,9 @@ final class FairShare {
     }
 
     /** Returns whether further mutations of {@code database} should be refused. Any thread may call this. */
-    boolean hasFullQueue(String database) {
-        return database.equals(fullQueueDatabase);
+    boolean mustRefuse(String database, RequestQueue shardQueue) {
+        return database.equals(fullQueueDatabase)
+                || (database.equals(floodingDatabase) && shardQueue.getLength() >= MAX_SHARD_QUEUE_LENGTH);
     }
 
     boolean mustWait(String database) {
@@ -127,7 +136,7 @@ final class FairShare {
         while (!queue.isEmpty() && !exceedsShare(database, MIN_LOG_BYTES_PER_SECOND)) {
             queue.remove().run();
         }
-        if (queue.size() < MAX_QUEUE_LENGTH && hasFullQueue(database)) {
+        if (queue.size() < MAX_QUEUE_LENGTH && database.equals(fullQueueDatabase)) {
             fullQueueDatabase = null;
         }
         if (queue.isEmpty()) {

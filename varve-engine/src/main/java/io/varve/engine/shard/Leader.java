@@ -93,9 +93,9 @@ final class Leader {
         return null;
     }
 
-    /** Returns whether {@code request} would add to the full queue of its database. Any thread may call this. */
-    boolean exceedsFairShare(Request request) {
-        return fairShare.hasFullQueue(request.getDatabase())
+    /** Returns whether {@code request} belongs to a flood that must be refused. Any thread may call this. */
+    boolean exceedsFairShare(Request request, RequestQueue shardQueue) {
+        return fairShare.mustRefuse(request.getDatabase(), shardQueue)
                 && Requests.getKind(request) == Requests.Kind.MUTATION
                 && !Requests.hasReservedCapacity(request);
     }

@@ -45,6 +45,10 @@ final class RequestQueue {
         this.shedder = new LoadShedder("Shard " + shard, LoadShedder.LOCAL_TARGET_NANOS);
     }
 
+    int getLength() {
+        return requestCount.get();
+    }
+
     @Nullable
     Response findRefusal(Request request) {
         int count = requestCount.get();

@@ -44,7 +44,8 @@ import org.slf4j.LoggerFactory;
 public final class Shard {
     private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
     private static final ShardStatus NOT_LEADING = new ShardStatus(false, 0, 0, 0);
-    private static final Response FAIR_SHARE_REFUSAL = Failures.newOverloadResponse("The database exceeds its share of its shard's log");
+    private static final Response FAIR_SHARE_REFUSAL =
+            Failures.newOverloadResponse("The database exceeds its share of its shard's log");
     private static final long STORE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -84,7 +85,7 @@ public final class Shard {
     public CompletableFuture<Response> executeAsLeader(Request request) {
         Leader current = leader;
         // A flood is refused here, because even its refusals would fill the event loop.
-        if (current != null && current.exceedsFairShare(request)) {
+        if (current != null && current.exceedsFairShare(request, requestQueue)) {
             return CompletableFuture.completedFuture(FAIR_SHARE_REFUSAL);
         }
         // Every keyed commit waits for this answer (R10). The position is published before any reply that depends on

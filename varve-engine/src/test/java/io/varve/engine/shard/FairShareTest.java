@@ -76,13 +76,13 @@ class FairShareTest {
         for (int index = 0; index < 1000; index++) {
             fairShare.recordLogBytes(NEIGHBOR + index, 100);
         }
-        // A burst of 8 MiB has the rate limit of 32 MiB/s.
-        for (int index = 0; index < 3000; index++) {
+        // A burst of 12 MiB has the rate limit of 48 MiB/s.
+        for (int index = 0; index < 4500; index++) {
             fairShare.recordLogBytes("flood", SMALL_BYTES);
         }
         assertThat(fairShare.isDominant("flood")).isTrue();
         assertThat(fairShare.mustWait("flood")).isFalse();
-        for (int index = 0; index < 2500; index++) {
+        for (int index = 0; index < 3750; index++) {
             fairShare.recordLogBytes("flood", SMALL_BYTES);
         }
         assertThat(fairShare.mustWait("flood")).isTrue();
@@ -94,14 +94,32 @@ class FairShareTest {
         sendCommits(12, 15 << 10, SMALL_BYTES);
         for (int index = 0; index < 5000; index++) {
             floodResponses.add(leader.shard.executeAsLeader(fixture.newCommit().build()));
+            environment.runFor(Duration.ZERO);
         }
-        environment.runFor(Duration.ZERO);
 
         assertThat(leader.shard.executeAsLeader(fixture.newCommit().build()))
                 .isCompletedWithValueMatching(response -> Failures.hasCode(response, FailureCode.OVERLOADED));
-        assertThat(leader.execute(fixture.newCommit().setDatabase(NEIGHBOR)).hasReceipt()).isTrue();
-        environment.await(Futures.collectResults(floodResponses));
-        assertThat(leader.execute(fixture.newCommit()).getReceipt().getVersion()).isEqualTo(floodResponses.size() + 1);
+        assertThat(leader.execute(fixture.newCommit().setDatabase(NEIGHBOR)).hasReceipt())
+                .isTrue();
+        long committedCount = environment.await(Futures.collectResults(floodResponses)).stream()
+                .filter(Response::hasReceipt)
+                .count();
+        assertThat(leader.execute(fixture.newCommit()).getReceipt().getVersion())
+                .isEqualTo(committedCount + 1);
+    }
+
+    @Test
+    void backlogOfTheEventLoopRefusesOnlyTheFloodingDatabase() {
+        sendCommits(2, 15 << 10, SMALL_BYTES);
+        for (int index = 0; index < 1024; index++) {
+            floodResponses.add(leader.shard.executeAsLeader(fixture.newCommit().build()));
+        }
+
+        assertThat(leader.shard.executeAsLeader(fixture.newCommit().build()))
+                .isCompletedWithValueMatching(response -> Failures.hasCode(response, FailureCode.OVERLOADED));
+        assertThat(leader.execute(fixture.newCommit().setDatabase(NEIGHBOR)).hasReceipt())
+                .isTrue();
+        assertCommitted(floodResponses);
     }
 
     /** Sends commits for 250 ms, and then waits for two store round trips. The neighbor sends 500 a second, or none. */

@@ -43,7 +43,7 @@ class IndexPressureTest {
                 .isTrue();
         environment.runFor(Duration.ofSeconds(6));
         commitUntilOverloaded("neighbor", 100);
-        assertThat(leader.freeMemoryTableBytes.get()).isBetween(NODE_BYTES * 2 / 5, NODE_BYTES / 2);
+        assertThat(leader.freeMemoryTableBytes.get()).isBetween(NODE_BYTES * 9 / 20, NODE_BYTES * 11 / 20);
 
         leader.connection.releaseRequests();
         environment.runFor(Duration.ofSeconds(2));
