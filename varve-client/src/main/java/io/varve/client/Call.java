@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** A started read or mutation, from which the blocking and the asynchronous form of a method take their result. */
@@ -55,6 +56,12 @@ final class Call<T> {
         Supplier<T> result = Suppliers.memoize(this::awaitResult);
         operation.getResponse().thenApplyAsync(ignored -> result.get(), callbackExecutor);
         return result;
+    }
+
+    /** Returns the time from now until the response, however much later the caller takes the result. */
+    CompletableFuture<Long> measureLatency(LongSupplier clock) {
+        long startNanos = clock.getAsLong();
+        return operation.getResponse().thenApply(ignored -> clock.getAsLong() - startNanos);
     }
 
     /** Waits at most {@code timeout} for the call to end, in spite of interrupts, and ignores its result. */

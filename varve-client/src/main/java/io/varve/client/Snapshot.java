@@ -94,7 +94,7 @@ public final class Snapshot {
                 .toFuture();
     }
 
-    /** Reads all blocks of {@code table} in id order, at most 4,096 blocks or 256 MiB ahead of the consumer. */
+    /** Reads all blocks of {@code table} in id order, at most 8,192 blocks or 512 MiB ahead of the consumer. */
     public Iterable<Block> scanBlocks(String table) {
         return scanBlocks(table, listBlocks(table));
     }
@@ -103,7 +103,8 @@ public final class Snapshot {
     public Iterable<Block> scanBlocks(String table, Iterable<BlockInfo> blocks) {
         return () -> new BlockScan(
                 blocks.iterator(),
-                block -> startReadBlock(table, block.getId(), block.getStoredSize(), Block::fromResponse));
+                block -> startReadBlock(table, block.getId(), block.getStoredSize(), Block::fromResponse),
+                database.getDispatcher().getPoller()::getTimeNanos);
     }
 
     private Call<TableInfo> startGetTable(String table) {

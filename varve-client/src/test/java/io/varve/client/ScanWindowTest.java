@@ -1,0 +1,47 @@
+package io.varve.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class ScanWindowTest {
+    private record Read(int startBlockCount, double startSeconds, double endSeconds) {}
+
+    private final ScanWindow window = new ScanWindow();
+
+    @Test
+    void reachesMaximumOnFastNode() {
+        measureMaxLatencySeconds(10_000);
+
+        assertThat(window.getBlockCount()).isEqualTo(8192);
+    }
+
+    @Test
+    void boundsQueueOnSlowNode() {
+        // The largest window would give 27 s.
+        assertThat(measureMaxLatencySeconds(300)).isLessThan(5);
+        assertThat(window.getBlockCount()).isBetween(300, 600);
+    }
+
+    /** Models a scan through a node that serves {@code readsPerSecond} in order, with 30 ms of store latency. */
+    private double measureMaxLatencySeconds(double readsPerSecond) {
+        Queue<Read> reads = new ArrayDeque<>();
+        double nowSeconds = 0;
+        double idleSeconds = 0;
+        double maxLatencySeconds = 0;
+        for (int index = 0; index < 20_000; index++) {
+            while (reads.size() < window.getBlockCount()) {
+                idleSeconds = Math.max(idleSeconds, nowSeconds) + 1 / readsPerSecond;
+                reads.add(new Read(window.getBlockCount(), nowSeconds, idleSeconds + 0.03));
+            }
+            Read read = reads.remove();
+            nowSeconds = read.endSeconds();
+            double latencySeconds = nowSeconds - read.startSeconds();
+            window.recordRead(read.startBlockCount(), (long) (latencySeconds * 1e9));
+            maxLatencySeconds = Math.max(maxLatencySeconds, latencySeconds);
+        }
+        return maxLatencySeconds;
+    }
+}
