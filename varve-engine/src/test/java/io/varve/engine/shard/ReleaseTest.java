@@ -42,7 +42,12 @@ class ReleaseTest {
             fixture.environment.runFor(Duration.ofSeconds(1));
             assertThat(listSizes("log/", oldSegments)).allMatch(size -> size < 64 << 10);
         }
-        // Up to 12% remain in small index files, depending on when the last checkpoints and merges ran.
+        assertThat(fixture.readRoot().manifest().getRunsList().stream()
+                        .flatMap(run -> run.getSectionsList().stream())
+                        .mapToLong(section -> section.getLayout().getPagesSize())
+                        .sum())
+                .isLessThan(indexBytes / 50);
+        // A small section that was merged stays on the store while it shares its file with a live section.
         assertThat(listSizes("", List.of()).sum()).isLessThan(indexBytes / 7);
     }
 

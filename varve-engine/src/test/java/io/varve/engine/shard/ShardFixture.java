@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.cluster.ClusterIdentity;
 import io.varve.engine.index.IndexCache;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.BlockCodec;
@@ -86,6 +88,10 @@ final class ShardFixture {
             change.addAddedBlocks(BlockCodec.compressBlock(block.getBytes(StandardCharsets.UTF_8)));
         }
         return request;
+    }
+
+    Root readRoot() {
+        return environment.await(new ShardLog(new StoreClient(store, format, environment), 0).readRoot());
     }
 
     List<String> listKeys(String directory) {

@@ -30,8 +30,8 @@ class SizeAndAgeTest {
 
     @Test
     void idleDatabasesCostNoStoreRequests() {
-        // What remains is the shard's own maintenance, about one request a minute. It varies by a fifth between seeds.
-        assertThat(countIdleRequests(120_000)).isLessThan(countIdleRequests(1) * 3 / 2);
+        // What remains is the shard's own maintenance, about one request a minute. One more checkpoint adds up to 7.
+        assertThat(countIdleRequests(120_000)).isLessThanOrEqualTo(countIdleRequests(1) + 7);
     }
 
     @ParameterizedTest
@@ -134,7 +134,10 @@ class SizeAndAgeTest {
 
     private static int countIdleRequests(int databaseCount) {
         ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
-        TestNode leader = fixture.startLeader();
+        TestNode leader = fixture.startNode();
+        // Below the minimum hedge delay: the copies of a log write would depend on the earlier load.
+        leader.connection.setFixedLatency(Duration.ofMillis(1));
+        fixture.environment.await(leader.startTakeover());
         executeMutations(
                 fixture,
                 leader,

@@ -99,18 +99,20 @@ class TransactionTest {
 
     @Test
     void storeRequestsAndBytesOfABatchDoNotGrow() {
+        // With a fixed latency, hedges and read-backs are constant after the first fifth.
+        leader.connection.setFixedLatency(Duration.ofMillis(35));
         List<StoreCost> fifths = IntStream.range(0, 5)
                 .mapToObj(fifth -> measureThousandBatches(1000 * fifth))
                 .toList();
-        // Hedges and read-backs are random. A cost linear in the journal's length would give 9 here.
+        // A cost linear in the journal's length would give 3 here.
         assertThat(fifths.get(4).requestCount())
-                .isBetween(2000.0, 1.1 * fifths.get(0).requestCount());
+                .isBetween(2000.0, 1.03 * fifths.get(1).requestCount());
         assertThat(fifths.get(4).logAndDataBytes())
-                .isBetween(1e5, 1.1 * fifths.get(0).logAndDataBytes());
+                .isBetween(1e5, 1.03 * fifths.get(1).logAndDataBytes());
         // Merges are rare and large, so this needs longer periods. A linear cost would give 4 here.
         assertThat(fifths.get(3).indexBytes() + fifths.get(4).indexBytes())
                 .isBetween(
-                        1e5, 2.5 * (fifths.get(0).indexBytes() + fifths.get(1).indexBytes()));
+                        1e5, 2.1 * (fifths.get(0).indexBytes() + fifths.get(1).indexBytes()));
     }
 
     @Test
@@ -120,8 +122,12 @@ class TransactionTest {
         Request commit = stageThousands(Limits.MAX_BLOCKS_PER_COMMIT / 1000).build();
         assertFailure(transaction.stageBatch(leader, 100, "surplus"), FailureCode.TRANSACTION_TOO_LARGE);
 
+        List<String> oldSegments = fixture.listKeys("log/");
         CompletableFuture<Response> large = leader.shard.executeAsLeader(commit);
         environment.runFor(Duration.ofMillis(250));
+        assertThat(fixture.listKeys("log/"))
+                .as("The first steps are written")
+                .anyMatch(key -> !oldSegments.contains(key));
         CompletableFuture<Response> resent = leader.shard.executeAsLeader(commit);
         CompletableFuture<Response> sameDatabase =
                 leader.shard.executeAsLeader(fixture.newCommit("a").build());

@@ -143,6 +143,22 @@ class OutcomeCheckTest {
     }
 
     @Test
+    void acceptsOtherExpectedMetadataOnlyInReplayOfKey() {
+        history.addCommit(newCommit("b", "job", null));
+        history.addCall(addExpectedMetadata(newCommit("b", "job", null)), newReceipt(2, "b", true));
+        history.addCommit(newCommit("c"));
+        assertThat(history.findViolations()).isEmpty();
+
+        history.addCall(addExpectedMetadata(newCommit("c")), newReceipt(3, "c", true));
+        assertThat(history.findViolations()).contains(LOST_COMMIT);
+    }
+
+    private static CommitEdits addExpectedMetadata(CommitEdits commit) {
+        TableEdit edit = new TableEdit("t", commit.edits().get(0).addedHashes(), List.of(), false, false, "", null);
+        return new CommitEdits(commit.label() + "2", commit.requestId(), commit.key(), List.of(edit), null, "", "");
+    }
+
+    @Test
     void findsLostLastCommit() {
         history.addCall(newCommit("b"), newReceipt(2, "b", false));
         assertThat(history.findViolations()).containsExactly(LOST_COMMIT);
