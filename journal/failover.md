@@ -78,7 +78,9 @@ Linux frees a killed process's memory before it closes the sockets. For an idle 
 came after it had asked the witnesses, and ran to the failure timeout. With a close after 260 ms, the slowest commit in
 virtual time was 578 to 621 ms, and is 409 to 431 ms now. The runs above precede that fix. Two runs after it, at a load
 average of about 60, stalled for 576 and 617 ms, so **the 350 ms target is not confirmed**. In the first, detection took 308 ms
-and the takeovers 119 to 194 ms. The takeover's three writes stay in sequence, because a leader may write only after its root swap.
+and the takeovers 119 to 194 ms. In a traced kill, the sockets closed after 150 ms and the verdict came 237 ms later, with a
+node that had just started as the only witness. After a refused reconnection a witness now gets 40 ms instead of 200; that
+is tested only in virtual time. The takeover's three writes stay in sequence, because a leader may write only after its root swap.
 
 ## Block reads behind the response budget
 

@@ -71,6 +71,17 @@ class StandbyTest {
     }
 
     @Test
+    void slowWitnessDoesNotDelayTakeoverFromKilledLeader() {
+        VirtualCluster cluster = startEstablished(3);
+        cluster.getProcess(2).pause();
+        cluster.getProcess(1).storeSlowdown = 0.1;
+        cluster.getProcess(0).kill();
+        cluster.environment.runFor(Duration.ofMillis(100));
+
+        assertThat(cluster.countLedShards(1)).isEqualTo(3);
+    }
+
+    @Test
     void readsDoNotWaitTwiceForPausedLeader() {
         VirtualCluster cluster = startEstablished(3);
         VirtualLoad load = new VirtualLoad(cluster);

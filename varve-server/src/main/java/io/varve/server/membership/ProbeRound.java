@@ -84,9 +84,11 @@ final class ProbeRound {
             } else if (!isFirstAttempt && isConnectionFailure(response)) {
                 // The kernel frees a killed process's memory before it closes the sockets, which can take 300 ms.
                 isClosed = true;
-                if (timeoutResult == Result.TIMED_OUT) {
-                    finishRound(Result.CLOSED);
-                }
+                // A witness that reaches the target says so within milliseconds. A slow one must not delay the
+                // takeover.
+                timer.cancel();
+                timer = loop.schedule(
+                        timeoutResult == Result.TIMED_OUT ? 0 : timeoutMillis / 10, () -> finishRound(Result.CLOSED));
             }
         });
     }
