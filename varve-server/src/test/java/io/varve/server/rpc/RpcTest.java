@@ -77,7 +77,7 @@ class RpcTest {
                 .toList();
 
         List<CompletableFuture<Response>> responses =
-                requests.parallelStream().map(this::send).toList();
+                requests.parallelStream().map(this::sendUntilAdmitted).toList();
 
         assertThat(Futures.collectResults(responses).join())
                 .isEqualTo(requests.stream().map(RpcTest::newEcho).toList());
@@ -326,6 +326,14 @@ class RpcTest {
 
     private CompletableFuture<Response> send(Request request) {
         return transport.send(address, request, TIMEOUT_NANOS);
+    }
+
+    /** The server sheds load if its network thread is slow. */
+    private CompletableFuture<Response> sendUntilAdmitted(Request request) {
+        return send(request)
+                .thenCompose(response -> Failures.hasCode(response, FailureCode.OVERLOADED)
+                        ? sendUntilAdmitted(request)
+                        : CompletableFuture.completedFuture(response));
     }
 
     private static void assertFailure(Response response, FailureCode expectedCode) {
