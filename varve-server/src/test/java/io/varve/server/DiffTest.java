@@ -11,7 +11,9 @@ import io.varve.client.Snapshot;
 import io.varve.client.TableDiff;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DiffTest {
     private static final List<String> TABLES = List.of("events", "users");
     private static final int VERSION_COUNT = 60;
+
+    private final Map<List<?>, Set<Long>> idsByVersionAndTable = new HashMap<>();
 
     @Test
     void equalsTheDifferenceOfTheBlockLists(@TempDir Path directory) {
@@ -42,7 +46,7 @@ class DiffTest {
         }
     }
 
-    private static void commitRandomChange(Database database, int headVersion, RandomGenerator random) {
+    private void commitRandomChange(Database database, int headVersion, RandomGenerator random) {
         if (headVersion % 20 == 15) {
             database.newRestore(random.nextInt(headVersion)).commit();
             return;
@@ -61,7 +65,7 @@ class DiffTest {
         commit.createTableIfAbsent(table).commit();
     }
 
-    private static void verifyDiff(Database database, int from, int to) {
+    private void verifyDiff(Database database, int from, int to) {
         Diff diff = database.diff(from, to);
         List<String> changedTables =
                 diff.listTables().stream().map(TableDiff::table).toList();
@@ -84,11 +88,13 @@ class DiffTest {
         }
     }
 
-    private static Set<Long> listIds(Snapshot snapshot, String table) {
-        return snapshot.listTables().stream()
-                .filter(info -> info.getName().equals(table))
-                .flatMap(info -> snapshot.listBlocks(table).stream())
-                .map(BlockInfo::getId)
-                .collect(Collectors.toSet());
+    private Set<Long> listIds(Snapshot snapshot, String table) {
+        return idsByVersionAndTable.computeIfAbsent(
+                List.of(snapshot.getVersion(), table),
+                key -> snapshot.listTables().stream()
+                        .filter(info -> info.getName().equals(table))
+                        .flatMap(info -> snapshot.listBlocks(table).stream())
+                        .map(BlockInfo::getId)
+                        .collect(Collectors.toSet()));
     }
 }

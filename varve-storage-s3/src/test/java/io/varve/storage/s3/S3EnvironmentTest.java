@@ -17,6 +17,7 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
@@ -117,7 +118,7 @@ class S3EnvironmentTest {
                         Path.of(System.getProperty("java.home"), "bin", name).toString())
                 .redirectErrorStream(true);
         builder.command().addAll(arguments);
-        builder.environment().clear();
+        builder.environment().keySet().retainAll(Set.of("JDK_JAVA_OPTIONS"));
         builder.environment().putAll(environment);
         builder.environment().put("AWS_CONFIG_FILE", home.resolve("config").toString());
         // A metadata query, which would be a bug, goes to this test's server.
