@@ -108,8 +108,13 @@ withheld 2 and 3 cores, and so did 470,000/s.
 With load shedding, and other processes using about 6 cores, an offer of 400,000/s did not collapse: 368,000/s were
 acknowledged with a p50 of 196 ms, and 6% failed.
 
-`hot --rate 20000 --workers 8` acknowledged 20,010 commits/s on one database with a p99 of 73 ms, in one run of 8 s on a
-shared machine. The event loops used 0.56 cores.
+**The only run with load shedding on an otherwise idle machine missed the target.** It had the default warm-up and duration.
+Its vCPUs waited for the host for 7% of the CPU time used, against 0.1% in the two runs that held. It acknowledged 390,600/s
+with a p50 of 104 ms, 2.3% failed, and the full verification found no violation. Lateness p99 was 319 ms although 5 cores
+were idle, so single threads were the limit: each worker's sender uses two thirds of a core. Two senders were not tried.
+
+`hot --rate 20000` acknowledged 20,010 commits/s on one database, with p50 45 ms, p99 69 ms and no violation. The event
+loops used 0.47 cores.
 
 ## Rejected
 
