@@ -147,7 +147,7 @@ public final class Blocks {
         byte[] tableKey = Tables.encodeTableKey(database, table);
         Lineage lineage = Lineage.load(view, database, version);
         view.prefetch(
-                () -> Versions.getManifest(query, database, version),
+                () -> Versions.getHeader(query, database, version),
                 () -> Tables.findDefinition(view, tableKey, lineage),
                 () -> blockRead.accept(lineage));
         TableDefinition definition = Tables.findDefinition(view, tableKey, lineage);

@@ -29,7 +29,7 @@ public final class Tables {
     public static Response listTables(Query query, Request request) {
         IndexView view = query.getView();
         ListTables list = request.getListTables();
-        Versions.getManifest(query, request.getDatabase(), list.getVersion());
+        Versions.getHeader(query, request.getDatabase(), list.getVersion());
         Lineage lineage = Lineage.load(view, request.getDatabase(), list.getVersion());
         byte[] databaseKey = Keys.encode(request.getDatabase());
         PageBudget budget = new PageBudget(list.getLimit());

@@ -3,7 +3,9 @@ package io.varve.engine.manifest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.ManifestHeader;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
@@ -28,6 +30,10 @@ import java.util.stream.LongStream;
 public final class Versions {
     static final StateFamily<Manifest> MANIFESTS = new StateFamily<>(Family.MANIFESTS, Manifest.parser());
 
+    /** Skips the deltas: every block read needs its version's manifest, which can list 100,000 removed blocks. */
+    private static final StateFamily<ManifestHeader> HEADERS =
+            new StateFamily<>(Family.MANIFESTS, DiscardUnknownFieldsParser.wrap(ManifestHeader.parser()));
+
     /** A search by time reads this many manifests in each store round trip. */
     private static final int SEARCH_FAN_OUT = 16;
 
@@ -37,10 +43,10 @@ public final class Versions {
         String name = request.getDatabase();
         GetSnapshot selector = request.getGetSnapshot();
         SnapshotDescriptor.Builder snapshot = switch (selector.getSelectorCase()) {
-            case VERSION -> describeSnapshot(getManifest(query, name, selector.getVersion()));
+            case VERSION -> describeSnapshot(getHeader(query, name, selector.getVersion()));
             case AS_OF_TIME_MS -> describeSnapshot(findByTime(query, name, selector.getAsOfTimeMs()));
             case TAG ->
-                describeSnapshot(getManifest(
+                describeSnapshot(getHeader(
                         query,
                         name,
                         Tags.getTag(query.getView(), name, getHead(query, name), selector.getTag())
@@ -55,13 +61,13 @@ public final class Versions {
         return Response.newBuilder().setSnapshot(snapshot).build();
     }
 
-    /** Returns the manifest of a readable version, and makes the query's answer wait for its durability. */
-    static Manifest getManifest(Query query, String name, long version) {
+    /** Returns the header of a readable version, and makes the query's answer wait for its durability. */
+    static ManifestHeader getHeader(Query query, String name, long version) {
         IndexView view = query.getView();
         byte[] key = encodeKey(name, version);
-        view.prefetch(() -> MANIFESTS.get(view, key), () -> Databases.getDatabase(view, name));
+        view.prefetch(() -> HEADERS.get(view, key), () -> Databases.getDatabase(view, name));
         new Retention(view, name, Databases.getDatabase(view, name)).checkRetained(version);
-        Manifest manifest = requireNonNull(MANIFESTS.get(view, key));
+        ManifestHeader manifest = requireNonNull(HEADERS.get(view, key));
         query.requirePosition(manifest.getLogPosition());
         return manifest;
     }
@@ -78,7 +84,7 @@ public final class Versions {
         return database;
     }
 
-    private static Manifest findByTime(Query query, String name, long timeMillis) {
+    private static ManifestHeader findByTime(Query query, String name, long timeMillis) {
         IndexView view = query.getView();
         DatabaseEntry head = getHead(query, name);
         // Versions up to `low` are at or before the time, and versions from `high` are after it.
@@ -92,7 +98,7 @@ public final class Versions {
                     .toList();
             view.prefetchKeys(Family.MANIFESTS, keys);
             for (byte[] key : keys) {
-                Manifest manifest = requireNonNull(MANIFESTS.get(view, key));
+                ManifestHeader manifest = requireNonNull(HEADERS.get(view, key));
                 if (manifest.getCommitTimeMs() > timeMillis) {
                     high = manifest.getVersion();
                     break;
@@ -100,14 +106,14 @@ public final class Versions {
                 low = manifest.getVersion();
             }
         }
-        return getManifest(
+        return getHeader(
                 query, name, low < Retention.getHorizon(head) ? findTaggedByTime(view, name, head, timeMillis) : low);
     }
 
     /** A tagged version answers only for the time until its successor. An older one is no substitute for an expired one. */
     private static long findTaggedByTime(IndexView view, String name, DatabaseEntry head, long timeMillis) {
         LongPredicate isAfterTime = version ->
-                requireNonNull(MANIFESTS.get(view, encodeKey(name, version))).getCommitTimeMs() > timeMillis;
+                requireNonNull(HEADERS.get(view, encodeKey(name, version))).getCommitTimeMs() > timeMillis;
         if (isAfterTime.test(head.getFirstVersion())) {
             throw new FailureException(
                     FailureCode.VERSION_NOT_FOUND,
@@ -124,7 +130,7 @@ public final class Versions {
         return versions.get(index);
     }
 
-    private static SnapshotDescriptor.Builder describeSnapshot(Manifest manifest) {
+    private static SnapshotDescriptor.Builder describeSnapshot(ManifestHeader manifest) {
         return SnapshotDescriptor.newBuilder()
                 .setVersion(manifest.getVersion())
                 .setCommitTimeMs(manifest.getCommitTimeMs());

@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.shard.ShardFixture.TestNode;
@@ -9,8 +10,10 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,39 @@ class SizeAndAgeTest {
     void idleDatabasesCostNoStoreRequests() {
         // What remains is the shard's own maintenance, about one request a minute. One more checkpoint adds up to 7.
         assertThat(countIdleRequests(120_000)).isLessThanOrEqualTo(countIdleRequests(1) + 7);
+    }
+
+    @Test
+    void blockReadDoesNotDecodeTheRemovalsOfItsVersion() {
+        int removalCount = 10_000;
+        TestNode leader = fixture.startLeaderWithDatabase();
+        leader.execute(leader.uploadBlocks(fixture.newCommit(IntStream.rangeClosed(0, removalCount)
+                .mapToObj(Integer::toString)
+                .toArray(String[]::new))));
+        Request.Builder removal = fixture.newCommit();
+        IntStream.rangeClosed(2, removalCount + 1)
+                .forEach(removal.getCommitBuilder().getChangesBuilder(0)::addRemovedBlockIds);
+        leader.execute(removal);
+
+        long baselineBytes = measureReadAllocation(leader, 1);
+
+        assertThat(measureReadAllocation(leader, 2)).isLessThan(baselineBytes + removalCount);
+    }
+
+    private long measureReadAllocation(TestNode leader, long version) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Request.Builder read = fixture.newRequest()
+                .setReadBlock(ReadBlock.newBuilder()
+                        .setTable(ShardFixture.TABLE)
+                        .setVersion(version)
+                        .setBlockId(1));
+        long minBytes = Long.MAX_VALUE;
+        for (int attempt = 0; attempt < 5; attempt++) {
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            assertThat(leader.execute(read).hasLocatedBlock()).isTrue();
+            minBytes = Math.min(minBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+        }
+        return minBytes;
     }
 
     @ParameterizedTest
