@@ -12,7 +12,6 @@ import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
-import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NodeDescriptor;
@@ -24,19 +23,16 @@ import io.varve.server.placement.NodeHealth;
 import io.varve.server.routing.ErrorResponses;
 import io.varve.server.routing.RequestRouter;
 import io.varve.server.routing.ShardRoute;
-import io.varve.storage.StorageException;
 import io.varve.storage.StoreProbe;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A cluster member. It starts no thread and opens no socket, so it also runs in a deterministic simulation. */
 public final class Node implements RequestHandler {
     private static final int MAX_STARTUP_ATTEMPT_COUNT = 10;
-    private static final long STARTUP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_MEMORY_TABLE_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final long IDLE_POLL_MILLIS = 10;
     private static final long IDLE_TIMEOUT_MILLIS = 1000;
@@ -96,23 +92,10 @@ public final class Node implements RequestHandler {
                 runtime.store(), "probe/", runtime.environment().getRandom());
         Supplier<CompletableFuture<ClusterIdentity>> readIdentity = () -> ClusterIdentity.readOrCreate(
                 runtime.store(), runtime.environment(), options.shardCount().orElse(NodeOptions.DEFAULT_SHARD_COUNT));
-        return retryStartupStep(runtime, probeStore, 1)
-                .thenCompose(ignored -> retryStartupStep(runtime, readIdentity, 1))
+        return Startup.retryStep(runtime.controlLoop(), probeStore, MAX_STARTUP_ATTEMPT_COUNT)
+                .thenCompose(
+                        ignored -> Startup.retryStep(runtime.controlLoop(), readIdentity, MAX_STARTUP_ATTEMPT_COUNT))
                 .thenApply(identity -> new Node(runtime, options, identity));
-    }
-
-    /** Outlasts a brief store outage, and still reports a misconfigured store within seconds. */
-    private static <T> CompletableFuture<T> retryStartupStep(
-            NodeRuntime runtime, Supplier<CompletableFuture<T>> step, int attemptCount) {
-        return step.get().exceptionallyCompose(error -> {
-            if (attemptCount == MAX_STARTUP_ATTEMPT_COUNT
-                    || !(Futures.unwrapCause(error) instanceof StorageException)) {
-                return CompletableFuture.failedFuture(error);
-            }
-            CompletableFuture<Void> delay = new CompletableFuture<>();
-            runtime.controlLoop().schedule(attemptCount * STARTUP_RETRY_NANOS, () -> delay.complete(null));
-            return delay.thenCompose(ignored -> retryStartupStep(runtime, step, attemptCount + 1));
-        });
     }
 
     /** Announces this node. The future completes when it knows the other members and starts to claim shards. */

@@ -1,6 +1,7 @@
 package io.varve.server;
 
 import com.google.common.base.Throwables;
+import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.storage.StorageException;
@@ -9,10 +10,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
-/** What the blocking entry points share. */
+/** What the entry points share. */
 final class Startup {
     private static final int MAX_THREAD_COUNT = 16;
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -21,6 +24,24 @@ final class Startup {
     static SystemEnvironment newEnvironment(String name) {
         int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         return new SystemEnvironment(name, threadCount, threadCount);
+    }
+
+    /** Outlasts a brief store outage, and still reports a misconfigured store within seconds. */
+    static <T> CompletableFuture<T> retryStep(
+            EventLoop loop, Supplier<CompletableFuture<T>> step, int maxAttemptCount) {
+        return retryStep(loop, step, maxAttemptCount, 1);
+    }
+
+    private static <T> CompletableFuture<T> retryStep(
+            EventLoop loop, Supplier<CompletableFuture<T>> step, int maxAttemptCount, int attemptCount) {
+        return step.get().exceptionallyCompose(error -> {
+            if (attemptCount == maxAttemptCount || !(Futures.unwrapCause(error) instanceof StorageException)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            CompletableFuture<Void> delay = new CompletableFuture<>();
+            loop.schedule(attemptCount * RETRY_NANOS, () -> delay.complete(null));
+            return delay.thenCompose(ignored -> retryStep(loop, step, maxAttemptCount, attemptCount + 1));
+        });
     }
 
     static <T> T awaitResult(CompletableFuture<T> step) {

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 
 /** Answers reads from the store alone, with or without running nodes. It never writes to the store or closes it. */
 public final class StoreReader implements RequestHandler, AutoCloseable {
+    private static final int MAX_STARTUP_ATTEMPT_COUNT = 4;
+
     /** A shard that never takes over has no events. */
     private static final ShardListener NO_LISTENER = new ShardListener() {
         @Override
@@ -65,7 +67,12 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
     public static StoreReader open(ObjectStore store, Duration timeout) {
         SystemEnvironment environment = Startup.newEnvironment("varve-reader");
         try {
-            ClusterIdentity identity = Startup.awaitResult(ClusterIdentity.read(store, environment), timeout)
+            ClusterIdentity identity = Startup.awaitResult(
+                            Startup.retryStep(
+                                    environment.newEventLoop(),
+                                    () -> ClusterIdentity.read(store, environment),
+                                    MAX_STARTUP_ATTEMPT_COUNT),
+                            timeout)
                     .orElseThrow(() -> new IllegalArgumentException(
                             "The store holds no Varve cluster: the object 'cluster' does not exist"));
             return new StoreReader(store, environment, identity);

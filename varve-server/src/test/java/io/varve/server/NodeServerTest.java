@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,22 @@ class NodeServerTest {
         assertThatThrownBy(() -> StoreReader.open(unresponsive, Duration.ofMillis(50)))
                 .isInstanceOf(StorageException.class)
                 .hasMessageContaining("in 50 ms");
+    }
+
+    @Test
+    void readerOpensAfterBriefOutage() {
+        startServer(1).close();
+        AtomicInteger requestCount = new AtomicInteger();
+        ObjectStore recovering = Reflection.newProxy(
+                ObjectStore.class,
+                (proxy, method, arguments) -> requestCount.incrementAndGet() <= 5
+                        ? CompletableFuture.failedFuture(new StorageException("Outage", null))
+                        : method.invoke(store, arguments));
+
+        try (StoreReader reader = StoreReader.open(recovering);
+                VarveClient client = VarveClient.connect(reader)) {
+            assertThat(client.listDatabases()).isEmpty();
+        }
     }
 
     @Test
