@@ -27,6 +27,18 @@ therefore wakes with its timeout almost unspent and suspects no node, without a 
   A replay now waits up to 50 ms for pending attempts, and no mutation is sent before some node has answered, because a
   new JVM's first connection can take longer than the suspicion threshold.
 
+## A busy link
+
+Probes have their own connection, but share the link's queue and its packet loss. The rule above therefore made
+[a saturated link](network-saturation.md) look like a dead node. `SaturationTest` covers the rules that replaced it for blocks.
+
+| Rule | Reason or cost |
+|---|---|
+| Blocks leave a silent leader after 700 ms, or as soon as it is replaced | Two retransmission timeouts take 600 ms. The client asks the standby every 20 ms, so a failover waits for no timeout. A client that alone is cut off from the leader waits 500 ms longer |
+| A probe is overdue after twice the previous one's latency, and a request after 2 s plus twice the last commit's | A queue that moves is not a stall |
+| Other re-sends share a budget of 1 MiB and a tenth of the acknowledged bytes | A re-send that ends its call is repaid twice, so a backlog of 25 MiB behind a broken link still completes within 1 s |
+| A probe names the shards that it asks about | It used to return every node and shard, which the client merged in quadratic time |
+
 ## With real processes
 
 Three nodes on the `s3` profile, 500 commits/s and 100 latest-version reads/s on one database, on an oversubscribed

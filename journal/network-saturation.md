@@ -26,20 +26,63 @@ asks the leader for the location and after 100 ms replays the shard's log instea
 
 The read traffic fell, but the collapse remained.
 
-## Second amplifier: re-sends (not fixed)
+## Second amplifier: re-sends
 
 64 nodes reached 40,000 commits/s at the end of the ramp and collapsed within 3 s. The generators then sent 12.9 GB/s
-for 2.6 GB/s offered, and nodes made 19 store reads for each acknowledged commit. 300 nodes behaved alike.
+for 2.6 GB/s offered. 300 nodes behaved alike. After 200 ms of silence, which one TCP retransmission timeout produces, a
+client re-sent every pending block to another node, which forwarded it to the same leader.
 
-The likely mechanism is in `RetryLoop`. After 200 ms of silence, which one TCP retransmission timeout produces, the
-client re-sends every pending request to another node, outside the retry budget. Earlier attempts stay queued, and
-the other node forwards the payload to the same leader. Re-sends after `OVERLOADED` carry the payload too.
+| Option | Verdict |
+|---|---|
+| A budget of 16 MiB a client | The first repair. It does not scale down: a worker that commits four blocks a second could double its traffic for a minute |
+| Re-send only after a leader change | A client whose own link to the leader is broken would never finish |
+| **Require evidence, and repay useful re-sends** | Chosen: see [failure detection](client-failure-detection.md#a-busy-link). A superseded request that is still queued is also dropped |
 
-Options not yet tried: re-send a pending mutation only after the leader has changed, count the retry budget in bytes,
-and limit the bytes in flight to each shard.
+Two small clusters reproduce saturation cheaply. In the first, 4 nodes with links limited to 50 MB/s are offered 3,200
+commits/s; the links allow about 2,340. In the second, 3 nodes with unlimited links are offered 7,800, or 511 MB/s.
+Each row includes the changes above it, and other work of the same period.
+
+| Change | Limited links: commits/s | Takeovers in 20 s | 3 nodes: commits/s | Sent by clients, MB/s |
+|---|---|---|---|---|
+| The 16 MiB budget | 1,428 | 0 | | |
+| Evidence before re-sending | 1,522, and 937 on later code | 39, and 204 | 3,707 | up to 784 |
+| [Load shedding and the client's throttle](overload.md) | 1,106 | 192 | 6,624 | about 520 |
+| [Late answers lengthen the nodes' failure timeout](failover.md) | 1,259, 1,959 and 2,019 | 51, 9 and 0 | 6,106 | about 520 |
+
+The client's change cut replayed commits from about 400 a second to about 115, but alone it gained little throughput.
+Re-sends after `OVERLOADED` and false takeovers filled the links instead. The third row's first run also found a
+violation of P3: a leader answered `OVERLOADED` and then executed the commit.
+
+**A failed attempt.** Store reads still take a quarter of a limited link. I blamed hedged reads that replay the log, and
+scaled their delays by the node's read latency. That gave 1,719 commits/s with 42 MB/s of reads instead of 44, and was removed.
+
+## Third amplifier: hedges to a slow server
+
+A run of 20,000 commits/s on 64 nodes had a p99 of 670 ms, in episodes that raised the median of the generators at the
+same time. I suspected the busiest shard's link. Sampling every machine showed another cause in two later runs. Keys are
+spread over all simulators, so every log waits for the slowest. One of 32 lost a core to its hypervisor and became slow.
+Hedges go to the same key, so its traffic doubled to its link's limit, 220 MB/s, and p99 reached 1.3 s.
+
+To reproduce that, one of 4 simulators was limited to 60 MB/s, just above its share of 2,600 commits/s.
+
+| Keys for each [log slot](slot-keys.md) | Commits/s | p99 | Failed or uncertain |
+|---|---|---|---|
+| One | 1,445 | | 20,454 |
+| Always three | 2,592 | 220 ms | 0 |
+| **Three after three successive slow writes that later ones overtook** | 2,604 and 2,699 | 0.5 and 4.0 s | 0, but 106 in one warm-up |
+| The same, or after one write of 1 s | 2,003 and 2,343 | | 6,554 and 488 |
+
+Always using three keys is best here, because the server never collapses. I did not choose it: every healthy store would
+pay with slower takeovers and duplicate objects, and whether Amazon S3 is slow by key is not measured. Detection
+takes seconds, and a new leader starts it again. I expected the last row to be better, and cannot explain it.
+
+## Result
+
+64 nodes and 300 hosts sustain 40,000 commits/s: see [scale](../docs/scale.md#real-machines). That is not due to the
+client's change alone. The new runs on 64 nodes have 128 shards instead of 64, and on the same machines the code with only the
+16 MiB budget held the rate until a simulator became slow. The collapse itself was not reproduced at that size.
 
 ## Method
 
-Two results were lost by stopping machines too early: the 300-node run's verification and the report of
-a failover with 10,000 clients. On one shared machine that failover ended twice without a report, because a restarted
-node came back too late for the next signal.
+Results were lost by stopping machines before verification ended, and by scripts that started the load before the nodes
+were ready. Medians hid the slow simulator; the three busiest machines for each metric showed it at once.

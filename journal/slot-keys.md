@@ -15,7 +15,7 @@ Whether S3 refuses for the whole duration of a write, as the simulator's fault d
 | **Each segment declares the next slot's key count** | Chosen. A walk reads slots in order, so it always knows the count, and the leader need not wait for the declaration to be durable. Without 409s, the requests and stored bytes are unchanged |
 
 A node uses three keys while at least a quarter of its recent overlapping writes were refused. It then sends few overlapping
-writes, so it is slow to return to one key.
+writes, so it is slow to return to one key. A shard also uses three for two minutes after [only some keys were slow](network-saturation.md#third-amplifier-hedges-to-a-slow-server).
 
 ## The change to the rules
 
