@@ -29,12 +29,12 @@ therefore wakes with its timeout almost unspent and suspects no node, without a 
 
 ## A busy link
 
-Probes have their own connection, but share the link's queue and its packet loss. The rule above therefore made
+A busy client's probes have their own connection, but share the link's queue and its packet loss. The rule above therefore made
 [a saturated link](network-saturation.md) look like a dead node. `SaturationTest` covers the rules that replaced it for blocks.
 
 | Rule | Reason or cost |
 |---|---|
-| Blocks leave a silent leader after 700 ms, or as soon as it is replaced | Two retransmission timeouts take 600 ms. The client asks the standby every 20 ms, so a failover waits for no timeout. A client that alone is cut off from the leader waits 500 ms longer |
+| Blocks leave a silent leader after 700 ms, or as soon as it is replaced | Two retransmission timeouts take 600 ms. A busy client asks the standby every 20 ms, so a failover waits for no timeout. A client that alone is cut off from the leader waits 500 ms longer |
 | A probe is overdue after twice the previous one's latency, and a request after 2 s plus twice the last commit's | A queue that moves is not a stall |
 | Other re-sends share a budget of 1 MiB and a tenth of the acknowledged bytes | A re-send that ends its call is repaid twice, so a backlog of 25 MiB behind a broken link still completes within 1 s |
 | A probe names the shards that it asks about | It used to return every node and shard, which the client merged in quadratic time |
