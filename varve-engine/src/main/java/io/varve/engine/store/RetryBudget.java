@@ -44,6 +44,11 @@ public final class RetryBudget {
         addTokens(0);
     }
 
+    /** Takes back the token of a retry that is no longer needed, so that abandoned operations delay no others. */
+    void returnToken() {
+        addTokens(1);
+    }
+
     void recordSuccess() {
         addTokens(TOKENS_PER_SUCCESS);
     }

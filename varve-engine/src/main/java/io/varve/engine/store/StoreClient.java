@@ -1,7 +1,6 @@
 package io.varve.engine.store;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
@@ -65,16 +64,6 @@ public final class StoreClient implements AutoCloseable {
     public <T> CompletableFuture<Optional<T>> readObject(
             String key, ByteRange range, Urgency urgency, Function<StoredObject, T> decoder) {
         return new ReadOperation<>(this, key, range, urgency, decoder).start();
-    }
-
-    /** Reads a range that must exist and have the CRC-32C {@code checksum}. */
-    public CompletableFuture<ByteString> readRange(String key, long offset, int size, int checksum, Urgency urgency) {
-        return readObject(
-                        key,
-                        new ByteRange.Slice(offset, size),
-                        urgency,
-                        object -> ObjectFormat.verifyRange(key, object.bytes(), size, checksum))
-                .thenApply(bytes -> bytes.orElseThrow(() -> new MissingObjectException(key)));
     }
 
     /** Reads an object's footer: in one request if it fits in the last {@code suffixSize} bytes, otherwise in two. */

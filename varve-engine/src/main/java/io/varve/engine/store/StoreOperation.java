@@ -89,7 +89,14 @@ abstract class StoreOperation<T> {
     }
 
     private void submitRetry() {
-        client.getRetryBudget().submitRetry(() -> client.getEventLoop().execute(this::startAttempt));
+        client.getRetryBudget().submitRetry(() -> client.getEventLoop().execute(this::startRetry));
+    }
+
+    private void startRetry() {
+        if (result.isDone() || client.isClosed()) {
+            client.getRetryBudget().returnToken();
+        }
+        startAttempt();
     }
 
     private void startAttempt() {

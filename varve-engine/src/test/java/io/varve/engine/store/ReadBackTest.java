@@ -4,15 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.storage.ByteRange;
-import io.varve.storage.DeleteResult;
-import io.varve.storage.ListPage;
-import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
-import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,8 +22,8 @@ class ReadBackTest {
     private static final int HANG_MILLIS = 10_000;
 
     private final VirtualEnvironment environment = new VirtualEnvironment(1);
-    private final MemoryObjectStore memory = new MemoryObjectStore();
-    private final StoreClient client = new StoreClient(new DelayedStore(), new ObjectFormat(0), environment);
+    private final DelayedStore store = new DelayedStore();
+    private final StoreClient client = new StoreClient(store, new ObjectFormat(0), environment);
     private IntSupplier effectMillis = () -> 0;
     private int replyMillis;
     private int keyCount;
@@ -64,7 +59,7 @@ class ReadBackTest {
     @Test
     void doesNotConfirmAnotherWritersObject() {
         trainPolicy(40);
-        memory.putIfAbsent("key", OTHER_BYTES);
+        store.memory.putIfAbsent("key", OTHER_BYTES);
 
         assertThat(environment.await(client.createObject("key", BYTES, Urgency.CRITICAL)))
                 .isEmpty();
@@ -108,7 +103,7 @@ class ReadBackTest {
     }
 
     /** Applies a write after {@code effectMillis} and answers it after {@code replyMillis}. Reads take no time. */
-    private final class DelayedStore implements ObjectStore {
+    private final class DelayedStore extends InterceptedStore {
         @Override
         public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
             readCount++;
@@ -128,23 +123,5 @@ class ReadBackTest {
             environment.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> timer.complete(null));
             return timer;
         }
-
-        @Override
-        public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-            return memory.compareAndSwap(key, token, bytes);
-        }
-
-        @Override
-        public CompletableFuture<ListPage> list(String prefix, String continuation) {
-            return memory.list(prefix, continuation);
-        }
-
-        @Override
-        public CompletableFuture<DeleteResult> delete(List<String> keys) {
-            return memory.delete(keys);
-        }
-
-        @Override
-        public void close() {}
     }
 }
