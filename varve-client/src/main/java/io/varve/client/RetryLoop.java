@@ -203,7 +203,8 @@ final class RetryLoop implements Poller.Task {
 
     private void sendAttempt(Attempt attempt) {
         synchronized (this) {
-            if (isFinished) {
+            // A suspension can begin after the attempt was selected, and must leave no doubtful attempt.
+            if (isFinished || isSuspended) {
                 return;
             }
             cancelLatestAttempt();
