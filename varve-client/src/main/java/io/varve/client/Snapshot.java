@@ -1,7 +1,6 @@
 package io.varve.client;
 
 import io.varve.protocol.Limits;
-import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListTables;
 import io.varve.protocol.v1.ReadBlock;
@@ -10,7 +9,6 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SnapshotDescriptor;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** One immutable version of a database. It is thread-safe and holds no resources. */
@@ -68,24 +66,37 @@ public final class Snapshot {
     }
 
     public CompletableFuture<byte[]> readBlockAsync(String table, long blockId) {
-        AtomicBoolean hasLargeBlocks = database.getDispatcher().getLargeBlockFlag();
-        if (hasLargeBlocks.get()) {
-            return readBlockAsync(table, blockId, Limits.MAX_STORED_BLOCK_BYTES);
-        }
-        return readBlockAsync(table, blockId, SMALL_BLOCK_BYTES).exceptionallyCompose(error -> {
-            if (!(Futures.unwrapCause(error) instanceof InvalidRequestException)) {
-                return CompletableFuture.failedFuture(error);
-            }
-            return readBlockAsync(table, blockId, Limits.MAX_STORED_BLOCK_BYTES).thenApply(content -> {
-                hasLargeBlocks.set(true);
-                return content;
-            });
-        });
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        readBlockInto(
+                result,
+                table,
+                blockId,
+                database.getDispatcher().getLargeBlockFlag().get());
+        return result;
     }
 
-    private CompletableFuture<byte[]> readBlockAsync(String table, long blockId, int maxStoredSize) {
-        return startReadBlock(table, blockId, maxStoredSize, Snapshot::decodeContent)
+    /** A dependent future in place of {@code result} would wrap the exception and not pass on a cancellation. */
+    private void readBlockInto(CompletableFuture<byte[]> result, String table, long blockId, boolean isLarge) {
+        int maxStoredSize = isLarge ? Limits.MAX_STORED_BLOCK_BYTES : SMALL_BLOCK_BYTES;
+        CompletableFuture<byte[]> read = startReadBlock(table, blockId, maxStoredSize, Snapshot::decodeContent)
                 .toFuture();
+        result.whenComplete((content, error) -> {
+            if (result.isCancelled()) {
+                read.cancel(false);
+            }
+        });
+        read.whenComplete((content, error) -> {
+            if (error == null) {
+                if (isLarge) {
+                    database.getDispatcher().getLargeBlockFlag().set(true);
+                }
+                result.complete(content);
+            } else if (!isLarge && error instanceof InvalidRequestException) {
+                readBlockInto(result, table, blockId, true);
+            } else {
+                result.completeExceptionally(error);
+            }
+        });
     }
 
     /** Like {@link #readBlockAsync}, but leaves decompression and verification to {@link StoredBlock#decompressInto}. */

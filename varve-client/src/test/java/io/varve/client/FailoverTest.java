@@ -79,6 +79,34 @@ class FailoverTest {
                 .containsExactly(256 << 10, Limits.MAX_STORED_BLOCK_BYTES, Limits.MAX_STORED_BLOCK_BYTES);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancellingBlockReadStopsItsResends(boolean isLargeBlock) {
+        cluster.respond(GET_SNAPSHOT, SNAPSHOT);
+        cluster.respond(
+                Request.OperationCase.READ_BLOCK,
+                newFailure(isLargeBlock ? FailureCode.INVALID_ARGUMENT : FailureCode.STORE_UNAVAILABLE),
+                newFailure(FailureCode.STORE_UNAVAILABLE));
+        CompletableFuture<byte[]> read =
+                environment.await(database.getSnapshotAsync()).readBlockAsync("events", 1);
+        environment.runFor(Duration.ofMillis(100));
+        int attemptCount = cluster.getAttempts(Request.OperationCase.READ_BLOCK).size();
+
+        read.cancel(false);
+        environment.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getAttempts(Request.OperationCase.READ_BLOCK).size()).isEqualTo(attemptCount);
+    }
+
+    @Test
+    void blockReadFailsWithUnwrappedException() {
+        cluster.respond(GET_SNAPSHOT, SNAPSHOT);
+        cluster.respond(Request.OperationCase.READ_BLOCK, newFailure(FailureCode.BLOCK_NOT_FOUND));
+        Snapshot snapshot = environment.await(database.getSnapshotAsync());
+
+        assertThat(cluster.awaitFailure(snapshot.readBlockAsync("events", 1))).isInstanceOf(NotFoundException.class);
+    }
+
     @Test
     void followsLeaderHint() {
         cluster.respond(
