@@ -105,7 +105,7 @@ final class VirtualCluster {
     /** Waits until all running nodes except {@code excluded} agree on a balanced placement among themselves. */
     void awaitBalance(Duration timeout, VirtualProcess... excluded) {
         List<VirtualProcess> expected = processes.values().stream()
-                .filter(process -> !process.isKilled && !List.of(excluded).contains(process))
+                .filter(process -> !process.isKilled() && !List.of(excluded).contains(process))
                 .toList();
         long deadlineNanos = environment.nanoTime() + timeout.toNanos();
         while (!isBalanced(expected)) {

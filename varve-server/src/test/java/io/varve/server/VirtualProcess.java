@@ -7,6 +7,7 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.ProcessEnvironment;
 import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -19,7 +20,6 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,7 +39,6 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
 
     final String address;
     Node node;
-    boolean isKilled;
     /** Multiplies the latency of the store. */
     double storeSlowdown = 1;
 
@@ -60,16 +58,16 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
 
     private final VirtualCluster cluster;
     private final VirtualEnvironment environment;
-    private final List<Runnable> deferredTasks = new ArrayList<>();
+    private final ProcessEnvironment process;
+    private final EventLoop mainLoop;
     private final Set<Consumer<Response>> openCalls = new LinkedHashSet<>();
-    private final long clockOffsetNanos;
-    private boolean isPaused;
 
     VirtualProcess(VirtualCluster cluster, String address) {
         this.cluster = cluster;
         this.address = address;
         environment = cluster.environment;
-        clockOffsetNanos = environment.getRandom().nextLong() / 4;
+        process = new ProcessEnvironment(environment, Runnable::run);
+        mainLoop = process.newEventLoop();
     }
 
     VarveClient.Builder newClientBuilder(Collection<String> endpoints) {
@@ -81,40 +79,26 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     }
 
     void kill() {
-        isKilled = true;
+        process.kill();
         List.copyOf(openCalls)
                 .forEach(call -> call.accept(Failures.newResponse(FailureCode.CONNECTION_LOST, "Connection reset")));
     }
 
+    boolean isKilled() {
+        return process.isKilled();
+    }
+
     void pause() {
-        isPaused = true;
+        process.pause();
     }
 
     void resume() {
-        isPaused = false;
-        deferredTasks.forEach(this::execute);
-        deferredTasks.clear();
+        process.resume();
     }
 
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
-        AtomicBoolean isCancelled = new AtomicBoolean();
-        Runnable guardedTask = () -> {
-            if (!isKilled && !isCancelled.get()) {
-                task.run();
-            }
-        };
-        Cancellable timer = environment.schedule(delayNanos, () -> {
-            if (isPaused) {
-                deferredTasks.add(guardedTask);
-            } else {
-                guardedTask.run();
-            }
-        });
-        return () -> {
-            isCancelled.set(true);
-            timer.cancel();
-        };
+        return mainLoop.schedule(delayNanos, task);
     }
 
     @Override
@@ -146,7 +130,7 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     }
 
     private void receiveRequest(Request request, Consumer<Response> responder) {
-        if (isKilled || node == null) {
+        if (isKilled() || node == null) {
             responder.accept(Failures.newResponse(FailureCode.UNREACHABLE, "Connection refused"));
             return;
         }
@@ -222,7 +206,7 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
 
     @Override
     public long nanoTime() {
-        return environment.nanoTime() + clockOffsetNanos;
+        return process.nanoTime();
     }
 
     @Override
