@@ -142,7 +142,7 @@ final class Router {
         if (leader != null && leader.isSuspected()) {
             refreshRoute(selection, Math.max(MIN_REFRESH_NANOS, ageNanos / REFRESHES_PER_ATTEMPT_AGE));
         } else if (leader != null && ageNanos >= STANDBY_PROBE_AGE_NANOS) {
-            // A leader that is cut off from its peers answers probes and does not know that it was replaced.
+            // A leader that is partitioned from its peers answers probes and does not know that it was replaced.
             refreshRoute(selection, intervalNanos);
         }
     }

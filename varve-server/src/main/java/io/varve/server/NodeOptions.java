@@ -11,7 +11,9 @@ import java.util.OptionalInt;
  * The settings of a node.
  *
  * @param shardCount the shard count that the store must have. If empty, any count is accepted
- * @param pendingRequestBytes the memory limit of each of three stages: requests that are being uploaded, held or forwarded, or that read a block; requests that the node's shards have queued or admitted; and responses that clients have not read. They are separate so that a full stage cannot stop the next one
+ * @param pendingRequestBytes the memory limit of each of three stages: requests that are being uploaded, held or
+ *     forwarded, or that read a block; requests that the node's shards have queued or admitted; and responses that
+ *     clients have not read. They are separate so that a full stage cannot stop the next one
  * @param failureTimeout how long a leader may leave a probe unanswered before its standby takes over
  * @param storeUri the URI that the cluster status reports, or an empty string
  */
@@ -46,7 +48,10 @@ public record NodeOptions(
         return new Builder();
     }
 
-    /** Builds options. Each memory limit defaults to an eighth of the maximum heap size. The two caches, the three stages of a request and the memory tables then add up to three quarters of it. */
+    /**
+     * Builds options. Each memory limit defaults to an eighth of the maximum heap size. The two caches, the three
+     * stages of a request and the memory tables then add up to three quarters of it.
+     */
     public static final class Builder {
         private OptionalInt shardCount = OptionalInt.empty();
         private EngineOptions engineOptions = EngineOptions.DEFAULT;

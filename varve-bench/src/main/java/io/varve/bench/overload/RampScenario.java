@@ -8,7 +8,10 @@ import io.varve.bench.report.Report;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Finds the capacity: the highest goodput of five consecutive seconds while the rate rises from half to three times that of the warm-up. */
+/**
+ * Finds the capacity: the highest goodput of five consecutive seconds while the rate rises from half to three times
+ * that of the warm-up.
+ */
 public final class RampScenario extends RestrictedCpuScenario {
     public static final String CAPACITY = "capacity_commits_per_second";
     public static final List<Double> RATE_FACTORS = IntStream.rangeClosed(1, 30)

@@ -52,7 +52,10 @@ public final class Index {
         return read(reader, null);
     }
 
-    /** Like {@link #read(Function)}, for a reader that repeats most reads of the finished {@code previousView}, and keeps its pages. */
+    /**
+     * Like {@link #read(Function)}, for a reader that repeats most reads of the finished {@code previousView}, and
+     * keeps its pages.
+     */
     public <T> CompletableFuture<T> read(Function<IndexView, T> reader, @Nullable IndexView previousView) {
         return new IndexRead<>(this, reader, (IndexRead<?>) previousView).start();
     }

@@ -18,7 +18,7 @@ public interface IndexView {
 
     /**
      * Scans the entries of a version-bounded family whose leading version exceeds {@code version}. Pages without such an
-     * entry are not read, so a key must never be written with a lower version than it had before.
+     * entry are not read, so a key whose version was lowered to at most {@code version} may appear with its earlier value.
      */
     Cursor scanAbove(Family family, byte[] fromInclusive, byte[] toExclusive, long version);
 

@@ -9,7 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** The extents that one {@link Index#read} call has used since its first miss, which stay available to it even if the cache evicts them. */
+/**
+ * The extents that one {@link Index#read} call has used since its first miss, which stay available to it even if the
+ * cache evicts them.
+ */
 final class PinnedExtents {
     private static final int MAX_INHERITED_EXTENTS = 2048;
 

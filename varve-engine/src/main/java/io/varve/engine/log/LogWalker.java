@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /**
  * Reads the chain up to its first gap. One round of sparse probes bounds the tail, and the next reads the slots between
- * them. An empty probe is a gap like any other, so the walk does not chase a leader that keeps writing.
+ * them. An empty probe is a gap like any other, so the walk ends even while a leader keeps writing.
  */
 final class LogWalker {
     /** For a reader that is probably up to date. */

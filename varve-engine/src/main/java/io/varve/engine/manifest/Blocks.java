@@ -91,7 +91,10 @@ public final class Blocks {
                 .put(Family.REMOVED_BLOCKS, key, encodeRemovedBlock(block.toByteString(), lineage.getVersion() + 1));
     }
 
-    /** Reverses {@link #removeBlock}, given the value that it wrote. */
+    /**
+     * Reverses {@link #removeBlock}, given the value that it wrote. {@link IndexView#scanAbove} may still return that value,
+     * but only for a version that contains the block's earlier removal, and so excludes the block.
+     */
     static void undoLastRemoval(WriteBatch batch, byte[] key, ByteString removedValue) {
         LocatedBlock block = LIVE_BLOCKS.parseValue(removedValue.substring(Long.BYTES));
         int earlierCount = block.getRemovedVersionsCount();

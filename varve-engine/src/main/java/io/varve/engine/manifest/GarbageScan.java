@@ -97,7 +97,7 @@ final class GarbageScan {
         return new Page(garbage, ByteString.EMPTY);
     }
 
-    /** Returns the locations that {@code entries} reference. The blocks of an unfinished commit belong to its journal. */
+    /** Returns the locations that {@code entries} reference. The entries of an unfinished commit are not references. */
     List<BlockLocation> getLocations(List<Entry> entries) {
         return entries.stream()
                 .filter(entry -> BLOCK_FAMILIES.contains(entry.family()))
@@ -153,7 +153,10 @@ final class GarbageScan {
                         .isPresent());
     }
 
-    /** Only a restore brings an entry back, so it suffices to test the first retained version after it was written and after each restore. */
+    /**
+     * Only a restore brings an entry back, so it suffices to test the first retained version after it was written and
+     * after each restore.
+     */
     private boolean isInRetainedVersion(long writtenVersion, Predicate<Lineage> isInVersion) {
         Long version = retention.findCeiling(writtenVersion);
         while (version != null) {

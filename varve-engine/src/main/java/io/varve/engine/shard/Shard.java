@@ -88,8 +88,7 @@ public final class Shard {
         if (current != null && current.exceedsFairShare(request, requestQueue)) {
             return CompletableFuture.completedFuture(FAIR_SHARE_REFUSAL);
         }
-        // Every keyed commit waits for this answer (R10). The position is published before any reply that depends on
-        // it.
+        // Every keyed commit waits for this answer (R10). A position is published before the replies that need it.
         if (request.hasGetLogPosition() && !request.getGetLogPosition().getForUpload()) {
             ShardStatus status = getStatus();
             if (status.isLeader()) {

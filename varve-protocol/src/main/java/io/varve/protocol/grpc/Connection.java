@@ -44,8 +44,8 @@ final class Connection {
     /** Bounds the handshake, which keepalive pings do not cover. */
     private static final long MAX_CONNECT_SWEEPS = 10_000 / SWEEP_INTERVAL_MILLIS;
 
-    private static final int MAX_QUIET_CALL_COUNT = 4;
-    private static final int MAX_QUIET_BYTES = 128 << 10;
+    private static final int MAX_LOW_LOAD_CALL_COUNT = 4;
+    private static final int MAX_LOW_LOAD_BYTES = 128 << 10;
     private static final long MAX_QUEUED_BYTES = 256 << 20;
     private static final int CALL_OVERHEAD_BYTES = 256;
 
@@ -124,8 +124,8 @@ final class Connection {
     }
 
     /** Returns whether a new request would wait behind few others. Thread-safe. */
-    boolean isQuiet() {
-        return sentCallCount <= MAX_QUIET_CALL_COUNT && unsentBytes.get() <= MAX_QUIET_BYTES;
+    boolean hasLowLoad() {
+        return sentCallCount <= MAX_LOW_LOAD_CALL_COUNT && unsentBytes.get() <= MAX_LOW_LOAD_BYTES;
     }
 
     /** Thread-safe. */

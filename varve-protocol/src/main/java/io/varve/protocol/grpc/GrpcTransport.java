@@ -123,7 +123,7 @@ public final class GrpcTransport implements Transport {
         }
     }
 
-    /** A node has up to 10,000 clients and a file descriptor limit, so a quiet client needs no connection for probes. */
+    /** A node has up to 10,000 clients and a file descriptor limit, so a client with low load needs no connection for probes. */
     private ConnectionKey selectConnection(String address, PendingCall call) {
         ConnectionKey key =
                 new ConnectionKey(address, classifyRequest(call.request), selectStripe(call), security.getValue());
@@ -132,7 +132,7 @@ public final class GrpcTransport implements Transport {
         }
         ConnectionKey sharedKey = new ConnectionKey(address, TrafficClass.SMALL, 0, key.security());
         Connection shared = connections.get(sharedKey);
-        return shared == null || shared.isQuiet() ? sharedKey : key;
+        return shared == null || shared.hasLowLoad() ? sharedKey : key;
     }
 
     private synchronized @Nullable Connection openConnection(ConnectionKey key, @Nullable Connection closedConnection) {

@@ -26,7 +26,10 @@ public final class JsonApi {
     /** Parses large bodies one at a time, because a JSON tree can be 100 times the size of its text. */
     private final Executor largeBodyExecutor;
 
-    /** {@code executor} parses, prints and decompresses, which can take too long for a network thread. {@code readRefuser} answers a read for whose result the node has no memory. */
+    /**
+     * {@code executor} parses, prints and decompresses, which can take too long for a network thread. {@code
+     * readRefuser} answers a read for whose result the node has no memory.
+     */
     public JsonApi(Authorizer authorizer, Executor executor, Function<Request, Response> readRefuser) {
         this.readRefuser = readRefuser;
         this.authorizer = authorizer;

@@ -1,17 +1,14 @@
 package io.varve.server.http;
 
 import io.varve.protocol.Failures;
-import io.varve.protocol.v1.FailureCode;
 import io.varve.server.rpc.ResponseBudget;
 import java.util.concurrent.Semaphore;
 
 /** One request's share of the memory for HTTP request bodies, and of the node's memory for responses. Thread-safe. */
 final class MemoryReservation {
     static final int MAX_TOTAL_BYTES = 128 << 20;
-    static final HttpReply OVERLOADED = HttpReply.ofResponse(Failures.newResponse(Failures.newFailure(
-                    FailureCode.OVERLOADED,
-                    "The HTTP bodies in progress reached the limit of " + MAX_TOTAL_BYTES + " bytes")
-            .setRetryDelayMs(100)));
+    static final HttpReply OVERLOADED = HttpReply.ofResponse(Failures.newOverloadResponse(
+            "The HTTP bodies in progress reached the limit of " + MAX_TOTAL_BYTES + " bytes"));
 
     private final Semaphore freeBytes;
     private final ResponseBudget responseBudget;

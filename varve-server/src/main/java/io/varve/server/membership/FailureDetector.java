@@ -156,7 +156,7 @@ final class FailureDetector {
         return silenceMillisById.containsKey(id);
     }
 
-    boolean isCutOff(String id) {
+    boolean isPartitioned(String id) {
         return silenceMillisById.getOrDefault(id, 0L) >= timeoutMillis * 5 / 4 && view.isLive(id);
     }
 

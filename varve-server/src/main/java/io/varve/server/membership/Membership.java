@@ -83,8 +83,8 @@ public final class Membership {
     }
 
     /** Returns whether node {@code id} has been silent for more than the failure timeout, and yet counts as live. */
-    public boolean isCutOff(String id) {
-        return detector.isCutOff(id);
+    public boolean isPartitioned(String id) {
+        return detector.isPartitioned(id);
     }
 
     /** Sends the view's changes to the neighbors, which pass on whatever is new to them. */

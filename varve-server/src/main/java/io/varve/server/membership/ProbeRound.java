@@ -23,7 +23,7 @@ final class ProbeRound {
         CLOSED,
         /** A witness failed too, or no other node could be one. */
         TIMED_OUT,
-        /** No witness responded, so this node may be the one that is cut off. */
+        /** No witness responded, so this node may be the one that is partitioned. */
         UNCORROBORATED
     }
 

@@ -18,7 +18,7 @@ final class HandoverGate {
     private final ControlLoop loop;
     private final Supplier<CompletableFuture<Void>> warmUp;
     private long warmFromMillis = Long.MAX_VALUE;
-    private long nextTurnMillis;
+    private long nextStartMillis;
 
     /** {@code warmUp} starts the warm-up of the process, unless it has been started. */
     HandoverGate(ControlLoop loop, Supplier<CompletableFuture<Void>> warmUp) {
@@ -37,8 +37,8 @@ final class HandoverGate {
             return;
         }
         loop.awaitResult("warm up", warmUp.get(), ignored -> {
-            long delayMillis = Longs.constrainToRange(nextTurnMillis - loop.getUptimeMillis(), 0, MAX_DELAY_MILLIS);
-            nextTurnMillis = loop.getUptimeMillis() + delayMillis + SPACING_MILLIS;
+            long delayMillis = Longs.constrainToRange(nextStartMillis - loop.getUptimeMillis(), 0, MAX_DELAY_MILLIS);
+            nextStartMillis = loop.getUptimeMillis() + delayMillis + SPACING_MILLIS;
             loop.schedule(delayMillis, preparation);
         });
     }

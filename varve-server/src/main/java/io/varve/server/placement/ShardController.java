@@ -368,7 +368,8 @@ final class ShardController {
         } else if (leader.getEpoch() == 0 || address.equals(view.getSelf().getAddress())) {
             route.setDestination(Destination.UNKNOWN);
         } else {
-            route.setDestination(new Destination(false, address, leader.getEpoch(), membership.isCutOff(leaderId)));
+            route.setDestination(
+                    new Destination(false, address, leader.getEpoch(), membership.isPartitioned(leaderId)));
         }
     }
 

@@ -42,7 +42,10 @@ public final class BlockReader {
                 .build();
     }
 
-    /** If {@code read} answers with a location, returns that block. If the object is gone, {@code storeRead} locates the block again: a deposed leader would repeat the outdated location. */
+    /**
+     * If {@code read} answers with a location, returns that block. If the object is gone, {@code storeRead} locates the
+     * block again: a deposed leader would repeat the outdated location.
+     */
     public CompletableFuture<Response> resolveRead(
             int shard, CompletableFuture<Response> read, Supplier<CompletableFuture<Response>> storeRead) {
         return resolveRead(shard, read, storeRead, 1);

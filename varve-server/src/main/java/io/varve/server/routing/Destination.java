@@ -6,9 +6,9 @@ package io.varve.server.routing;
  * @param isLocal whether this node leads the shard or is taking it over
  * @param address the address of the remote leader, or empty
  * @param epoch the epoch of the remote leader
- * @param isCutOff whether this node cannot reach the remote leader, and expects no takeover
+ * @param isPartitioned whether this node cannot reach the remote leader, and expects no takeover
  */
-public record Destination(boolean isLocal, String address, long epoch, boolean isCutOff) {
+public record Destination(boolean isLocal, String address, long epoch, boolean isPartitioned) {
     public static final Destination LOCAL = new Destination(true, "", 0, false);
     public static final Destination UNKNOWN = new Destination(false, "", 0, false);
 

@@ -29,15 +29,15 @@ final class HedgedRead {
     /**
      * Returns the first final response, or the fallback's failure if neither source has one.
      *
-     * @param isOnlyBusy tells, after the hedge delay, whether the first source is working. The fallback then starts later
+     * @param isSourceResponsive tells, after the hedge delay, whether the first source is working. The fallback then starts later
      */
     CompletableFuture<Response> awaitResponse(
             CompletableFuture<Response> firstResponse,
             EventLoop eventLoop,
             long hedgeDelayNanos,
-            BooleanSupplier isOnlyBusy) {
+            BooleanSupplier isSourceResponsive) {
         Cancellable timer = eventLoop.schedule(hedgeDelayNanos, () -> {
-            if (isOnlyBusy.getAsBoolean()) {
+            if (isSourceResponsive.getAsBoolean()) {
                 Cancellable extendedTimer = eventLoop.schedule(BUSY_SOURCE_DELAY_NANOS, this::startFallback);
                 result.thenRun(extendedTimer::cancel);
             } else {

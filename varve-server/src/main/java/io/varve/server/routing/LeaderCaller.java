@@ -52,7 +52,9 @@ final class LeaderCaller {
     private CompletableFuture<Response> callUntil(ShardRoute route, Request request, long deadlineNanos) {
         Destination destination = route.getDestination();
         return sendAttempt(route, destination, request).thenCompose(response -> {
-            if (!isUndelivered(response) || destination.isCutOff() || environment.nanoTime() - deadlineNanos >= 0) {
+            if (!isUndelivered(response)
+                    || destination.isPartitioned()
+                    || environment.nanoTime() - deadlineNanos >= 0) {
                 return CompletableFuture.completedFuture(response);
             }
             CompletableFuture<Void> wakeup = new CompletableFuture<>();
@@ -92,7 +94,7 @@ final class LeaderCaller {
             return CompletableFuture.completedFuture(
                     Failures.newResponse(FailureCode.NOT_LEADER, "Shard " + route.getIndex() + " has no leader"));
         }
-        if (destination.isCutOff()) {
+        if (destination.isPartitioned()) {
             return CompletableFuture.completedFuture(Failures.newResponse(
                     FailureCode.NOT_LEADER,
                     "This node cannot reach " + destination.address() + ", which leads shard " + route.getIndex()));
@@ -103,7 +105,8 @@ final class LeaderCaller {
                 destination,
                 () -> eventLoop.execute(() -> result.complete(Failures.newResponse(
                         FailureCode.LEADERSHIP_LOST,
-                        "The leader of shard " + route.getIndex() + " was replaced or cut off before it answered"))));
+                        "The leader of shard " + route.getIndex()
+                                + " was replaced or became unreachable before it answered"))));
         CompletableFuture<Response> call =
                 transport.send(destination.address(), markForwarded(request), FORWARD_TIMEOUT_NANOS);
         result.thenRun(() -> transport.cancelIfUnsent(call));
