@@ -40,7 +40,29 @@ I overlooked the digest until the stored-format test failed; that test now sends
 
 - One server of a partitioned store, named alone, is not recognized as incomplete if it holds `cluster` or lacks the root
   of shard 0. Recognizing it needs the partition count in the stored format.
-- The Java and HTTP interfaces can add a raw block to a typed table, because the engine knows no schemas. Reads then name
-  the block, and `commit --remove` repairs the table.
 - An invalid database name exits with 1 and an invalid key with 2. Both mean no effect.
 - `io.varve.client` has 59 files. Splitting it would make its package-private classes public.
+
+## Second review: overload, isolation and failover
+
+**Problem.** Some 10,000 lines had added refusals, queues, pooled buffers and multi-step commits to the commit path.
+
+**Method.** The production diff was read for all modules except `varve-bench`, following each refusal, reservation and
+future to its end. This found no refusal after an admission, no unreleased reservation and no buffer in use after its
+release. It is reading, not proof; the simulation's `RefusalInvariant` checks the first.
+
+| Found | Fix |
+|---|---|
+| The retry of a cancelled or closed store operation still used a token. In virtual time, 3,000 of them delayed a needed write by 29 s after an outage | The token is returned. The write takes under 0.1 s |
+| Cancelling `readBlockAsync` did not stop its re-sends, and it failed with a `CompletionException`, unlike the other methods | Its size fallback completes the caller's future directly |
+| A re-send could start just after `Throttle` had suspended its call, which could then end as uncertain without need | The send checks the suspension under the same lock. No test reaches this race, which needs two threads |
+| Undoing the removal of a restored block lowers its entry's version, which `scanAbove` forbade | Harmless: the stale value appears only where the lineage excludes the block, and undoing it again changes nothing. The contract now says what happens |
+| The architecture page named none of the eleven admission checks | It lists them in path order |
+
+No file exceeded 400 lines. One method had no caller, and a test class repeated `ProcessEnvironment`.
+
+Left as it is:
+
+- The four budgets for repeated work share only a counter. They differ in unit, in what refills them, and in whether an
+  empty one refuses, delays or queues, so a common class would consist of options.
+- `ByteBudget`, `ResponseBudget` and `Admission` all count bytes, but each has its own rule for sharing them.
