@@ -41,6 +41,9 @@ final class ErrorReporter {
         int exitCode = selectExitCode(error);
         String message = describeError(error);
         invocation.printMessage("varve: " + message);
+        if (message.contains("Cannot reach 127.0.0.1:")) {
+            invocation.printMessage("Start a local cluster with 'varve up --detach', or pass --endpoints.");
+        }
         Fields report = new Fields()
                 .add("error", error instanceof VarveException failure ? failure.getCode() : "command_failed")
                 .add("message", message)

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -317,6 +318,54 @@ class ImportCommandTest extends TableCommandTestBase {
         runJson("import", database, "u", file).assertExitCode(0);
 
         assertThat(queryRows("FROM u")).isEqualTo("[[1,'x'],[null,null],[null,null]]");
+    }
+
+    @Test
+    void importsExportedCsvRowOfSeveralMegabytes() throws IOException {
+        importText("t", "t.jsonl", "{\"a\":\"" + "x".repeat(5_000_000) + "\"}").assertExitCode(0);
+        Path file = directory.resolve("export.csv");
+        runJson("export", database, "t", "--file", file).assertExitCode(0);
+        runJson("import", database, "u", file).assertExitCode(0);
+
+        assertThat(queryRows("SELECT length(a) FROM u")).isEqualTo("[[5000000]]");
+    }
+
+    @Test
+    void omitsTemporaryPathsAndParserSettingsFromErrors() throws IOException {
+        Map<String, String> expectedMessages = Map.of(
+                "{\"a\":\"" + "x".repeat(18_000_000) + "\"}",
+                "limit of 16 MiB",
+                "{\"a\":\"\\ud83d\"}",
+                "no low surrogate",
+                "[{\"a\":1}",
+                "expected close marker");
+        for (Map.Entry<String, String> entry : expectedMessages.entrySet()) {
+            assertThat(importText("t", "t.json", entry.getKey())
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("t.json", entry.getValue())
+                    .doesNotContain("varve-sql", "maximum_object_size", "REDACTED");
+        }
+    }
+
+    @Test
+    void deletesOnlyAbandonedExportDirectories() throws IOException {
+        Path abandoned = Files.createDirectory(directory.resolve(".varve-export-1"));
+        Files.createFile(abandoned.resolve("varve.lock"));
+        Path foreign = Files.createDirectory(directory.resolve(".varve-export-2"));
+        try (TemporaryDirectory live = TemporaryDirectory.create(directory, "live-");
+                TemporaryDirectory later = TemporaryDirectory.create(directory, "live-")) {
+            assertThat(live.resolvePath("varve.lock")).exists().isNotEqualTo(later.resolvePath("varve.lock"));
+        }
+        importText("t", "t.csv", "a\n1\n").assertExitCode(0);
+        Path file = directory.resolve("t.csv");
+
+        runJson("export", database, "t", "--file", file).assertExitCode(0);
+        runJson("export", database, "t", "--file", abandoned.resolve("t.csv")).assertExitCode(2);
+
+        try (var paths = Files.list(directory)) {
+            assertThat(paths).containsExactlyInAnyOrder(file, foreign);
+        }
     }
 
     @Test

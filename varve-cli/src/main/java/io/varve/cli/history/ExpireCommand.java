@@ -45,13 +45,13 @@ public final class ExpireCommand extends MutationCommand {
 
     @Override
     protected Fields runMutation(VarveClient client) {
-        confirmation.requireConfirmation();
         checkArgument(
                 Stream.of(beforeVersion, keptVersionCount, minAge)
                                 .filter(Objects::nonNull)
                                 .count()
                         == 1,
                 "Exactly one of --before-version, --keep-versions and --older-than is required");
+        confirmation.requireConfirmation();
         Database database = client.getDatabase(databaseName);
         long version = readBeforeMutation(client, databaseName, null, () -> selectFirstKeptVersion(database));
         checkArgument(version >= 0, "--before-version is %s; expected at least 0", version);

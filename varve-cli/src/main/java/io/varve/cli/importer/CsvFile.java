@@ -80,8 +80,10 @@ final class CsvFile implements SourceFile {
 
     @Override
     public String openRelation() {
+        // A larger max_line_size or buffer_size would enlarge each thread's part of the file.
         String relation =
                 ("read_csv(%s, auto_detect = false, header = true, skip = %s, delim = %s, quote = '\"', escape = '\"', "
+                                + "max_line_size = 8000000, buffer_size = 32000000, "
                                 + "allow_quoted_nulls = false, hive_partitioning = false, compression = 'none', nullstr = %s, columns = {%s})")
                         .formatted(
                                 SqlText.quoteInputPath(path),

@@ -57,11 +57,18 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
     static TableException describeFailure(String name, Exception error) {
         Throwable cause = Throwables.getRootCause(error);
         String message = String.valueOf((error instanceof TableException ? error : cause).getMessage())
-                .replaceFirst("(?s)\\s*(Possible (fixes|[sS]olution)|\\n\\s*file = |\\nLINE \\d).*", "");
+                .replaceFirst("(?s)\\s*(Possible (fixes|[sS]olution)|\\n\\s*file = |\\nLINE \\d).*", "")
+                .replaceFirst("(Original Line: .{200}).+", "$1...")
+                .replaceFirst("Source: REDACTED [^;]*; ", "");
         if (cause instanceof CharacterCodingException) {
             message = "the text is not valid in the encoding that --encoding names";
         } else if (message.contains("not RFC 4180")) {
             message = "the file mixes LF and CRLF line endings, or has a quote that RFC 4180 does not allow";
+        } else if (message.contains("\"maximum_object_size\"")) {
+            message = "a JSON object exceeds the limit of 16 MiB";
+        } else if (message.contains("Malformed JSON in file")) {
+            // The path and the position are those of a JsonChunk.
+            message = message.replaceFirst(".* in line \\d+: ", "invalid JSON: ");
         } else if (message.contains("Invalid unicode")) {
             message += "\nPass --encoding, such as --encoding windows-1252";
         }

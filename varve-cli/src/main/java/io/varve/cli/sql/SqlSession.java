@@ -2,8 +2,7 @@ package io.varve.cli.sql;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import io.varve.cli.TemporaryDirectory;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.RowBlock;
@@ -11,7 +10,6 @@ import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -45,7 +43,7 @@ public final class SqlSession implements AutoCloseable {
 
     private final BufferAllocator allocator = new RootAllocator();
     private final ScanFunction scanFunction = new ScanFunction(allocator);
-    private final Path directory;
+    private final TemporaryDirectory directory;
     private final DuckDBConnection connection;
 
     private int nameCount;
@@ -75,13 +73,12 @@ public final class SqlSession implements AutoCloseable {
     }
 
     private SqlSession() throws IOException {
-        directory = Files.createTempDirectory("varve-sql");
-        Runtime.getRuntime().addShutdownHook(new Thread(this::deleteDirectory));
+        directory = TemporaryDirectory.create(Path.of(System.getProperty("java.io.tmpdir")), "varve-sql");
         Properties settings = new Properties();
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty("allow_persistent_secrets", "false");
-        settings.setProperty("temp_directory", directory.resolve("spill").toString());
+        settings.setProperty("temp_directory", directory.resolvePath("spill").toString());
         settings.setProperty("jdbc_stream_results", "true");
         try {
             connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
@@ -101,7 +98,7 @@ public final class SqlSession implements AutoCloseable {
 
     /** Returns an unused path that is deleted with the session. */
     public Path createTemporaryPath() {
-        return directory.resolve("file" + nameCount++);
+        return directory.resolvePath("file" + nameCount++);
     }
 
     public BufferAllocator getAllocator() {
@@ -144,7 +141,6 @@ public final class SqlSession implements AutoCloseable {
     }
 
     public <T> T query(String sql, ResultReader<ResultSet, T> reader) {
-
         try (PreparedStatement statement = connection.prepareStatement(sql);
                 ResultSet result = statement.executeQuery()) {
             return reader.readResult(result);
@@ -234,7 +230,7 @@ public final class SqlSession implements AutoCloseable {
         } catch (SQLException e) {
             throw translateError(e);
         } finally {
-            deleteDirectory();
+            directory.close();
         }
     }
 
@@ -251,15 +247,5 @@ public final class SqlSession implements AutoCloseable {
                 .getFailure()
                 .orElseGet(() ->
                         new TableException(String.valueOf(error.getMessage()).strip(), error));
-    }
-
-    private synchronized void deleteDirectory() {
-        try {
-            if (Files.exists(directory)) {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

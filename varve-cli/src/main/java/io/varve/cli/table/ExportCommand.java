@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import io.varve.cli.ProgressBar;
 import io.varve.cli.ReadCommand;
 import io.varve.cli.SnapshotOptions;
+import io.varve.cli.TemporaryDirectory;
 import io.varve.cli.output.Fields;
 import io.varve.cli.output.TerminalText;
 import io.varve.cli.sql.Exporter;
@@ -19,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +64,9 @@ public final class ExportCommand extends ReadCommand {
         TableSnapshot table =
                 TableSnapshot.open(snapshotOptions.getSnapshot(client.getDatabase(source.database)), source.table);
         TableSnapshot.Size size = table.computeSize();
-        try (SqlSession session = pendingSession.join()) {
-            Path output = file == null
-                    ? session.createTemporaryPath()
-                    : file.toAbsolutePath().resolveSibling(".varve-export-" + UUID.randomUUID());
-            output.toFile().deleteOnExit();
+        try (SqlSession session = pendingSession.join();
+                TemporaryDirectory staging = file == null ? null : createStagingDirectory(file)) {
+            Path output = staging == null ? session.createTemporaryPath() : staging.resolvePath("rows");
             try (ProgressBar progress = new ProgressBar(getInvocation(), "Exporting", size.storedBytes())) {
                 AtomicLong completedBytes = new AtomicLong();
                 Exporter.exportTable(
@@ -92,5 +90,16 @@ public final class ExportCommand extends ReadCommand {
                 Files.copy(output, getInvocation().getStdout());
             }
         }
+    }
+
+    /** A rename is atomic only within one filesystem. */
+    private static TemporaryDirectory createStagingDirectory(Path file) throws IOException {
+        Path parent = file.toAbsolutePath().resolveSibling("");
+        checkArgument(
+                Files.isDirectory(parent) && Files.isWritable(parent),
+                "Cannot write --file '%s': '%s' is not a writable directory",
+                file,
+                parent);
+        return TemporaryDirectory.create(parent, ".varve-export-");
     }
 }

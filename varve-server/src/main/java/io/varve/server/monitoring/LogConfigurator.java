@@ -53,6 +53,10 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
         root.addAppender(appender);
         root.setLevel(Level.WARN);
+        // Netty warns on a host that has only a loopback interface, although it needs no hardware address.
+        loggers.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
+        loggers.getLogger("io.grpc.netty.shaded.io.netty.util.internal.MacAddressUtil")
+                .setLevel(Level.ERROR);
         String level = System.getenv().getOrDefault("VARVE_LOG_LEVEL", System.getProperty("varve.log.level", "WARN"));
         loggers.getLogger("io.varve").setLevel(Level.toLevel(level));
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
