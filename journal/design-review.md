@@ -11,14 +11,17 @@ without a caller. The commit path was read in the node and the shard; the other 
 
 | Found | Fix |
 |---|---|
-| `commit --add` on a typed table succeeded. Every later query, export, delete and compaction failed | The command requires empty table metadata |
+| `commit --add` on a typed table succeeded. Every later query, export, delete and compaction failed | The command requires empty table metadata. The engine now also refuses raw blocks from other clients |
 | A failed SQL scan printed an `IllegalStateException` with no message. A second thread had polled the failed iterator and replaced the cause | All threads get the first failure |
-| A CSV import dropped rows that were entirely null, so an export and import lost rows. The manual excused it | They are kept. A spreadsheet's blank row now becomes a visible row of nulls |
+| A CSV import dropped rows that were entirely null, so an export and import lost rows. The manual excused it | An export [marks such a file](tables-design.md#rows-of-nulls-in-csv), and its rows are kept |
 | Only a warning in the manual protected the order of a partitioned store's servers. In another order, existing keys seemed absent | The first read lists each partition and fails on a misplaced key |
 | A store that had lost `cluster` was initialized again, possibly with another shard count, which hides databases | Refused once shard 0 has had a leader. This needs no further request |
 | `db drop NAME` failed in a script without `--yes` | It prompts only on a terminal. `expire` still needs `--yes`, because its arguments do not show how much it removes |
 | A failed `up` quoted the previous run's log. A bad Arrow file gave a stack trace. A store path gave "scheme 'null'" | Each message now states the cause first |
 | The manual stated no block, name or commit limits, and its first `node` example lacked the TLS options that its address needs | Added and corrected |
+| A killed import left its temporary files forever (239 MB for 229 MB of JSON), and a killed export left a hidden partial file | Each temporary directory holds a file lock, and the next command deletes those that are unlocked. A pid in the name would misjudge a process of another container |
+| A row of more than 2 MB could be exported as CSV but not imported again | The limit is 8 MB, and the manual states it |
+| JSON errors named a temporary file and a DuckDB setting. On a host with only loopback, every command printed a Netty warning | Removed |
 
 The typed-table guard could have been a read before the commit. That keeps the request unchanged, but adds two round
 trips, a race, and a failure that precedes the send and still proves nothing for a keyed call (R11). The precondition is
