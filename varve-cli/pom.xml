@@ -9,10 +9,6 @@
   <artifactId>varve-cli</artifactId>
   <description>The varve command</description>
 
-  <properties>
-    <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.varve</groupId>

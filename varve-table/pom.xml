@@ -9,10 +9,6 @@
   <artifactId>varve-table</artifactId>
   <description>Typed tables over blocks</description>
 
-  <properties>
-    <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.varve</groupId>

@@ -9,6 +9,7 @@ import io.varve.client.Database;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestId;
 import io.varve.server.EmbeddedVarve;
+import io.varve.server.NodeOptions;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +42,8 @@ class TableTest {
 
     @BeforeEach
     void openDatabase(@TempDir Path directory) {
-        varve = EmbeddedVarve.open(directory);
+        varve = EmbeddedVarve.open(
+                directory, NodeOptions.builder().shardCount(2).build());
         varve.getClient().createDatabase("db");
         database = varve.getClient().getDatabase("db");
         table = new Table(database, "t");

@@ -15,6 +15,7 @@ import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.server.EmbeddedVarve;
+import io.varve.server.NodeOptions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,7 +44,8 @@ class VerificationTest {
 
     @BeforeAll
     static void openEngine(@TempDir Path directory) {
-        varve = EmbeddedVarve.open(directory);
+        varve = EmbeddedVarve.open(
+                directory, NodeOptions.builder().shardCount(2).build());
     }
 
     @AfterAll

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.cli.demo.CommitRecord.State;
 import io.varve.client.VarveClient;
 import io.varve.server.EmbeddedVarve;
+import io.varve.server.NodeOptions;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 class VerificationTest {
     @Test
     void countsEachKindOfViolation(@TempDir Path directory) {
-        try (EmbeddedVarve varve = EmbeddedVarve.open(directory)) {
+        try (EmbeddedVarve varve = EmbeddedVarve.open(
+                directory, NodeOptions.builder().shardCount(2).build())) {
             VarveClient client = varve.getClient();
             client.createDatabase("acme");
             for (String label :

@@ -10,6 +10,7 @@ import io.varve.cluster.ServerProcess;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ClusterFixture {
@@ -59,6 +60,8 @@ class FailoverTest extends ClusterFixture {
         assertThat(newCommit("current").expectVersion(1).commit().version()).isEqualTo(2);
     }
 
+    /** SimulationTest injects the same faults in virtual time. */
+    @Tag("slow")
     @Test
     void commitsAppearOnceAcrossTerminatePauseAndKill() {
         startCluster(createConfig().nodeCount(3).shardCount(4));

@@ -8,6 +8,7 @@ import io.varve.cluster.ClusterConfig;
 import io.varve.cluster.JavaProcess;
 import io.varve.cluster.ServerProcess;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A follower loses a reply and is paused for 30 s, while its database takes 2,000 commits/s. */
@@ -25,6 +26,8 @@ class PausedFollowerTest extends ClusterFixture {
         assertThat(retryAfterPause(follower)).isEqualTo(LostReplyWorker.toReplayLine(original));
     }
 
+    /** PublicFailureTest checks the same in virtual time. */
+    @Tag("slow")
     @Test
     void followerBeyondLedgerRetentionGetsUncertainOutcome() {
         startCluster(createConfig().nodeArguments(List.of("--ledger-retention", "10s")));

@@ -10,9 +10,12 @@ import io.varve.cluster.ServerProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** TransactionLeaseTest checks the same in virtual time. */
+@Tag("slow")
 class PausedLeaseTest extends ClusterFixture {
     private static final Duration LEASE = Duration.ofSeconds(2);
     private static final String TABLE = "events";
