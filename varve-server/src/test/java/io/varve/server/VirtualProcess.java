@@ -51,6 +51,8 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     /** The CPU time of each task that is submitted to an event loop. Each loop has its own CPU. */
     long taskNanos;
 
+    private long cpuNanos;
+
     /** The time that the link to the store needs for each created byte. */
     long linkNanosPerByte;
 
@@ -215,6 +217,11 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
     }
 
     @Override
+    public long getCpuNanosPerProcessor() {
+        return cpuNanos;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return environment.getRandom();
     }
@@ -227,7 +234,10 @@ final class VirtualProcess implements Environment, EventLoop, Transport, ObjectS
             @Override
             public void execute(Runnable task) {
                 idleNanos = Math.max(idleNanos, environment.nanoTime()) + taskNanos;
-                schedule(idleNanos - environment.nanoTime(), task);
+                schedule(idleNanos - environment.nanoTime(), () -> {
+                    cpuNanos += taskNanos;
+                    task.run();
+                });
             }
 
             @Override

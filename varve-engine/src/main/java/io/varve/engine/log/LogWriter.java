@@ -51,7 +51,8 @@ public final class LogWriter {
     public LogWriter(ShardLog log, LogPosition start, WritePolicy policy, Listener listener) {
         this.log = log;
         this.environment = log.store().getEnvironment();
-        this.pacer = new SegmentPacer(policy, log.store().getHedgePolicy(), environment.nanoTime());
+        this.pacer = new SegmentPacer(
+                policy, log.store().getHedgePolicy(), log.store().getCpuMonitor(), environment.nanoTime());
         this.backlog = new WriteBacklog("The log of shard " + log.shard(), MIN_BACKLOG_BYTES, environment);
         this.listener = listener;
         this.open = new PendingSegment(start);

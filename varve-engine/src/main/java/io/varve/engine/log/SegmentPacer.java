@@ -1,5 +1,6 @@
 package io.varve.engine.log;
 
+import io.varve.engine.store.CpuMonitor;
 import io.varve.engine.store.HedgePolicy;
 import io.varve.engine.store.Urgency;
 import java.util.concurrent.TimeUnit;
@@ -30,14 +31,16 @@ final class SegmentPacer {
 
     private final WritePolicy policy;
     private final HedgePolicy hedgePolicy;
+    private final CpuMonitor cpuMonitor;
     private final SlowKeyDetector slowKeyDetector;
     private long lastCutNanos;
     private double meanDecisionCount;
     private double meanSegmentBytes;
 
-    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, long nowNanos) {
+    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, CpuMonitor cpuMonitor, long nowNanos) {
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
+        this.cpuMonitor = cpuMonitor;
         slowKeyDetector = new SlowKeyDetector(nowNanos);
     }
 
@@ -57,9 +60,9 @@ final class SegmentPacer {
         if (inFlightCount == 0) {
             return 0;
         }
-
+        double segmentsPerLatency = cpuMonitor.isSaturated(nowNanos) ? 1 : SEGMENTS_PER_WRITE_LATENCY;
         return lastCutNanos
-                + Math.max(MIN_INTERVAL_NANOS, (long) (hedgePolicy.getWriteLatencyNanos() / SEGMENTS_PER_WRITE_LATENCY))
+                + Math.max(MIN_INTERVAL_NANOS, (long) (hedgePolicy.getWriteLatencyNanos() / segmentsPerLatency))
                 - nowNanos;
     }
 
@@ -82,7 +85,8 @@ final class SegmentPacer {
         if (policy != WritePolicy.HEDGED) {
             return Urgency.BACKGROUND;
         }
-        return hedgePolicy.limitUrgency(selectUrgency(), segmentBytes, nowNanos);
+        Urgency urgency = hedgePolicy.limitUrgency(selectUrgency(), segmentBytes, nowNanos);
+        return cpuMonitor.isSaturated(nowNanos) ? Urgency.FOREGROUND : urgency;
     }
 
     private Urgency selectUrgency() {

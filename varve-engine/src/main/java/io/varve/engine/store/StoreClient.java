@@ -29,6 +29,7 @@ public final class StoreClient implements AutoCloseable {
     private final EventLoop eventLoop;
     private final HedgePolicy hedgePolicy;
     private final RetryBudget retryBudget;
+    private final CpuMonitor cpuMonitor;
     private final @Nullable StoreClient parent;
     private volatile boolean isClosed;
 
@@ -49,6 +50,7 @@ public final class StoreClient implements AutoCloseable {
         this.eventLoop = eventLoop;
         this.hedgePolicy = hedgePolicy;
         this.retryBudget = parent == null ? new RetryBudget(environment, eventLoop) : parent.retryBudget;
+        this.cpuMonitor = parent == null ? new CpuMonitor(environment) : parent.cpuMonitor;
         this.parent = parent;
     }
 
@@ -178,6 +180,10 @@ public final class StoreClient implements AutoCloseable {
 
     public RetryBudget getRetryBudget() {
         return retryBudget;
+    }
+
+    public CpuMonitor getCpuMonitor() {
+        return cpuMonitor;
     }
 
     public boolean isClosed() {

@@ -23,6 +23,11 @@ public interface Environment {
     /** Returns the executor for CPU-bound work that is too long for an event loop. */
     Executor getBackgroundExecutor();
 
+    /** Returns the CPU time that the process has used, divided by its number of CPUs. Virtual time uses none. */
+    default long getCpuNanosPerProcessor() {
+        return 0;
+    }
+
     /** Returns whether an overload check must refuse. A simulation has too little load to reach those paths otherwise. */
     default boolean injectsOverload() {
         return false;

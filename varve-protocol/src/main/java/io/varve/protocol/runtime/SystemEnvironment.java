@@ -1,6 +1,8 @@
 package io.varve.protocol.runtime;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -58,6 +60,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     @Override
     public Executor getBackgroundExecutor() {
         return task -> backgroundPool.execute(() -> EventLoopPool.runTask(task));
+    }
+
+    @Override
+    public long getCpuNanosPerProcessor() {
+        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
+                / Runtime.getRuntime().availableProcessors();
     }
 
     @Override
