@@ -13,6 +13,7 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -111,13 +112,25 @@ final class Dispatcher {
         long byteCount = (long) request.getSerializedSize() + CALL_OVERHEAD_BYTES;
         long previousBytes = pendingBytes.getAndAdd(byteCount);
         response.thenRun(() -> pendingBytes.addAndGet(-byteCount));
-        if (previousBytes >= options.maxPendingBytes() && !Requests.hasReservedCapacity(request)) {
-            return Failures.newResponse(
+        while (previousBytes >= options.maxPendingBytes() && !Requests.hasReservedCapacity(request)) {
+            Response failure = Failures.newResponse(
                     FailureCode.OVERLOADED,
                     "Pending calls of this client hold " + previousBytes + " bytes; maxPendingBytes is "
                             + options.maxPendingBytes());
+            if (!evictWaitingCall(failure)) {
+                return failure;
+            }
+            previousBytes = pendingBytes.get() - byteCount;
         }
         return null;
+    }
+
+    /** The backlog of an overloaded shard must not fail reads, or calls to other shards. */
+    private boolean evictWaitingCall(Response failure) {
+        return throttles.values().stream()
+                .max(Comparator.comparingInt(Throttle::getEvictableCount))
+                .map(throttle -> throttle.evictOldestCall(failure))
+                .orElse(false);
     }
 
     static @Nullable Response findViolation(Request request) {
@@ -145,7 +158,9 @@ final class Dispatcher {
         if (Requests.getKind(request) != Requests.Kind.MUTATION || Requests.hasReservedCapacity(request)) {
             return null;
         }
-        return throttles.computeIfAbsent(shardMap.getShard(request), shard -> new Throttle(poller));
+        return throttles.computeIfAbsent(
+                shardMap.getShard(request),
+                shard -> new Throttle(poller, options.timeout().toNanos()));
     }
 
     CompletableFuture<Response> fetchLogPosition(String database) {

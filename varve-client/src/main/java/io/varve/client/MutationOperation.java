@@ -159,12 +159,12 @@ final class MutationOperation implements Call.Operation, Poller.Task {
         } else if (throttle == null) {
             step.start();
         } else {
-            throttle.startStep(step, mayFailEarly(), deadlineNanos);
+            throttle.startStep(step, request.getDatabase(), isEvictable(), deadlineNanos);
         }
     }
 
     /** With a key or a caller's id, an early failure would be uncertain (R11). In a transaction, it would waste work. */
-    private boolean mayFailEarly() {
+    private boolean isEvictable() {
         return !hasKey
                 && !hasCallerId
                 && request.hasCommit()

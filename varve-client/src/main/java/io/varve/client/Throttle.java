@@ -3,17 +3,18 @@ package io.varve.client;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.Response;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits a client's concurrent mutations of one shard once a node has refused one for overload, so that the excess
- * waits unsent (journal/overload.md). Thread-safe. No lock is held while a step starts or ends.
+ * waits unsent. Recent calls go first, so latency recovers before the backlog of older calls has drained
+ * (journal/overload.md). Thread-safe. No lock is held while a step starts or ends.
  */
 final class Throttle implements Poller.Task {
     /** With these two, a small limit is stable when one attempt in 21 is refused. */
@@ -30,46 +31,55 @@ final class Throttle implements Poller.Task {
     private static final double FAST_INCREASE_PER_POLL = 1.03;
     private static final long LIMIT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A burst, or a node with cold code, loses no call that it delays by less than this. */
-    private static final long MAX_BURST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(4);
+    /** An older call belongs to the backlog. This age decides only the order, and fails no call. */
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Applies from when a call has exceeded the longer time until the queue is empty. */
-    private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** One permit in this many goes to the oldest retained call, which newer ones would otherwise starve. */
+    /** One permit in this many goes to the oldest call, which recent ones would otherwise starve. */
     private static final int OLDEST_CALL_INTERVAL = 4;
 
+    /** A call sent with fewer mean latencies than this until its deadline would risk an uncertain outcome. */
+    private static final int MIN_REMAINING_LATENCIES = 10;
+
+    /** For that reason, a waiting call ends at most this share of its timeout early. */
+    private static final double MAX_MARGIN_SHARE = 0.125;
+
     private final Poller poller;
+    private final long timeoutNanos;
+    private volatile int evictableCount;
 
     // Guarded by this.
-    private final Queue<Entry> waiters = new ArrayDeque<>();
-
-    /** Calls that exceeded the waiting time and must not fail before their deadline. */
-    private final Deque<Entry> retainedWaiters = new ArrayDeque<>();
-
+    private final NavigableSet<Entry> waiters = new TreeSet<>(Entry.OLDEST_FIRST);
+    private final NavigableSet<Entry> evictableWaiters = new TreeSet<>(Entry.OLDEST_FIRST);
+    private final BacklogWindow backlogWindow = new BacklogWindow();
     private double limit = Double.POSITIVE_INFINITY;
     private int activeCount;
+    private long entryCount;
     private long permitCount;
-    private long maxWaitNanos = MAX_BURST_WAIT_NANOS;
+    private long lastArrivalNanos;
     private long lastRefusalNanos;
     private Failure lastRefusal = Failure.getDefaultInstance();
+    private String lastRefusedDatabase = "";
+    private long shardWideEndNanos;
     private boolean isStartingSteps;
 
-    Throttle(Poller poller) {
+    Throttle(Poller poller, long timeoutNanos) {
         this.poller = poller;
+        this.timeoutNanos = timeoutNanos;
     }
 
-    /** Runs {@code step} within the limit. If it waits too long, it ends with {@code OVERLOADED} and no doubtful attempt. */
-    void startStep(RetryLoop step, boolean mayFailEarly, long deadlineNanos) {
-        Entry entry = new Entry(step, mayFailEarly, deadlineNanos);
-        step.setRefusalListener(failure -> recordRefusal(entry, failure));
+    /** Runs {@code step} within the limit. If it is never admitted, it ends with {@code OVERLOADED} and no doubtful attempt. */
+    void startStep(RetryLoop step, String database, boolean isEvictable, long deadlineNanos) {
+        Entry entry = new Entry(step, isEvictable, deadlineNanos);
+        step.setRefusalListener(failure -> recordRefusal(entry, database, failure));
         boolean mustWait;
         synchronized (this) {
-            mustWait = (activeCount + 1 > limit || hasWaiters()) && !poller.isClosed();
+            entry.sequence = entryCount++;
+            lastArrivalNanos = poller.getTimeNanos();
+            mustWait = activeCount + 1 > limit && isLimitApplicable(database) && !poller.isClosed();
             if (mustWait) {
                 addWaiter(entry);
             } else {
-                setPermit(entry, true);
+                acquirePermit(entry);
             }
         }
         step.getResponse().thenRun(() -> recordCompletion(entry));
@@ -78,8 +88,25 @@ final class Throttle implements Poller.Task {
         }
     }
 
+    int getEvictableCount() {
+        return evictableCount;
+    }
+
+    /** Ends the oldest evictable call that waits with {@code failure}, and returns whether there was one. */
+    boolean evictOldestCall(Response failure) {
+        Entry entry;
+        synchronized (this) {
+            if (evictableWaiters.isEmpty()) {
+                return false;
+            }
+            entry = removeWaiter(evictableWaiters.first());
+        }
+        entry.step.finish(failure);
+        return true;
+    }
+
     /** A step that was provably never admitted returns to the queue, so the limit also governs re-sends. */
-    private void recordRefusal(Entry entry, Failure failure) {
+    private void recordRefusal(Entry entry, String database, Failure failure) {
         boolean isSuspended = entry.step.trySuspend();
         boolean wasLimited;
         synchronized (this) {
@@ -87,10 +114,15 @@ final class Throttle implements Poller.Task {
             limit = Math.min(limit, activeCount + 1);
             lastRefusalNanos = poller.getTimeNanos();
             lastRefusal = failure;
+            if (wasLimited && !database.equals(lastRefusedDatabase)) {
+                shardWideEndNanos = lastRefusalNanos + LIMIT_EXPIRY_NANOS;
+            }
+            lastRefusedDatabase = database;
+            entry.wasRefused = true;
             // The refusal of a duplicate does not change how many calls the node has admitted.
-            if (isSuspended) {
+            if (isSuspended && entry.hasPermit) {
                 limit = Math.max(0, limit * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
-                setPermit(entry, false);
+                releasePermit(entry);
                 addWaiter(entry);
             }
         }
@@ -101,24 +133,67 @@ final class Throttle implements Poller.Task {
 
     private void recordCompletion(Entry entry) {
         synchronized (this) {
-            boolean hadPermit = entry.hasPermit;
-            setPermit(entry, false);
-            if (!hadPermit || !hasWaiters()) {
+            if (!entry.hasPermit) {
+                removeWaiter(entry);
                 return;
             }
-            limit += INCREASE_PER_COMPLETION;
+            // The latency of a refused call includes its backoff.
+            if (!entry.wasRefused) {
+                backlogWindow.recordLatency(entry.permitNanos, poller.getTimeNanos(), lastRefusalNanos);
+            }
+            releasePermit(entry);
+            if (waiters.isEmpty()) {
+                return;
+            }
+            limit += isNearLimit() ? INCREASE_PER_COMPLETION : 0;
         }
         startWaitingSteps();
     }
 
     private void addWaiter(Entry entry) {
-        entry.enqueueNanos = poller.getTimeNanos();
         waiters.add(entry);
+        if (entry.isEvictable) {
+            evictableWaiters.add(entry);
+            evictableCount = evictableWaiters.size();
+        }
     }
 
-    private void setPermit(Entry entry, boolean hasPermit) {
-        activeCount += (hasPermit ? 1 : 0) - (entry.hasPermit ? 1 : 0);
-        entry.hasPermit = hasPermit;
+    private Entry removeWaiter(Entry entry) {
+        waiters.remove(entry);
+        evictableWaiters.remove(entry);
+        evictableCount = evictableWaiters.size();
+        return entry;
+    }
+
+    private void acquirePermit(Entry entry) {
+        activeCount++;
+        entry.hasPermit = true;
+        entry.permitNanos = poller.getTimeNanos();
+        if (!isRecent(entry, entry.permitNanos)) {
+            backlogWindow.addCall(entry.permitNanos);
+        }
+    }
+
+    private void releasePermit(Entry entry) {
+        activeCount--;
+        entry.hasPermit = false;
+        if (!isRecent(entry, entry.permitNanos)) {
+            backlogWindow.removeCall();
+        }
+    }
+
+    private boolean isRecent(Entry entry, long nowNanos) {
+        return entry.deadlineNanos - nowNanos > timeoutNanos - RECENT_NANOS;
+    }
+
+    /** A node refuses a flooding database alone, and its neighbors must not wait behind it here. */
+    private boolean isLimitApplicable(String database) {
+        return database.equals(lastRefusedDatabase) || poller.getTimeNanos() < shardWideEndNanos;
+    }
+
+    /** A limit that grew while it was unused would not hold back the next surge. */
+    private boolean isNearLimit() {
+        return 2 * (activeCount + 1) > limit;
     }
 
     private void startWaitingSteps() {
@@ -135,28 +210,29 @@ final class Throttle implements Poller.Task {
     }
 
     private synchronized @Nullable Entry grantPermit() {
-        while (activeCount + 1 <= limit && hasWaiters()) {
-            Entry entry = removeNextWaiter();
-            if (!entry.step.getResponse().isDone()) {
-                setPermit(entry, true);
-                return entry;
-            }
+        Entry entry = activeCount + 1 > limit || waiters.isEmpty() ? null : selectWaiter(poller.getTimeNanos());
+        if (entry == null) {
+            isStartingSteps = false;
+        } else {
+            acquirePermit(removeWaiter(entry));
         }
-        isStartingSteps = false;
-        return null;
+        return entry;
     }
 
-    /** Prefers recent calls to a retained backlog, so that latency recovers before the backlog has drained. */
-    private Entry removeNextWaiter() {
-        if (retainedWaiters.isEmpty()) {
-            return waiters.remove();
+    /** Returns null if only the backlog waits, and more of it would delay the calls that are still arriving. */
+    private @Nullable Entry selectWaiter(long nowNanos) {
+        Entry newest = waiters.last();
+        if (isRecent(newest, nowNanos)) {
+            if (++permitCount % OLDEST_CALL_INTERVAL != 0) {
+                return newest;
+            }
+        } else if (nowNanos - lastArrivalNanos < RECENT_NANOS && !backlogWindow.requestCall(nowNanos)) {
+            return null;
         }
-        if (waiters.isEmpty() || ++permitCount % OLDEST_CALL_INTERVAL == 0) {
-            return retainedWaiters.removeFirst();
-        }
-        return poller.getTimeNanos() - retainedWaiters.getLast().enqueueNanos < MAX_BURST_WAIT_NANOS / 2
-                ? retainedWaiters.removeLast()
-                : waiters.remove();
+        Entry oldest = waiters.first();
+        return oldest.deadlineNanos - nowNanos > MIN_REMAINING_LATENCIES * backlogWindow.getLatencyNanos()
+                ? oldest
+                : newest;
     }
 
     @Override
@@ -165,66 +241,55 @@ final class Throttle implements Poller.Task {
         String cause;
         boolean isLimited;
         synchronized (this) {
-            expired = removeExpiredWaiters(nowNanos);
+            long marginNanos = (long) Math.min(
+                    MIN_REMAINING_LATENCIES * backlogWindow.getLatencyNanos(), MAX_MARGIN_SHARE * timeoutNanos);
+            expired = removeWaitersDueBy(nowNanos + marginNanos);
             cause = lastRefusal.getMessage();
             if (nowNanos - lastRefusalNanos >= TimeUnit.MILLISECONDS.toNanos(lastRefusal.getRetryDelayMs())) {
                 limit = Math.max(limit, 1);
             }
-            if (hasWaiters() && nowNanos - lastRefusalNanos >= FAST_INCREASE_NANOS) {
+            if (!waiters.isEmpty() && isNearLimit() && nowNanos - lastRefusalNanos >= FAST_INCREASE_NANOS) {
                 limit = Math.max(limit, activeCount) * FAST_INCREASE_PER_POLL;
             }
-            isLimited = hasWaiters() || nowNanos - lastRefusalNanos < LIMIT_EXPIRY_NANOS;
+            isLimited = !waiters.isEmpty() || nowNanos - lastRefusalNanos < LIMIT_EXPIRY_NANOS;
             limit = isLimited ? limit : Double.POSITIVE_INFINITY;
         }
         if (!expired.isEmpty()) {
-            Response failure = Failures.newOverloadResponse("The call was not admitted in time. " + cause);
+            Response failure = Failures.newOverloadResponse("The call was not admitted within its timeout. " + cause);
             expired.forEach(waiter -> waiter.step.finish(failure));
         }
         startWaitingSteps();
         return isLimited;
     }
 
-    private List<Entry> removeExpiredWaiters(long nowNanos) {
-        List<Entry> expired = new ArrayList<>();
-        while (!waiters.isEmpty()
-                && nowNanos
-                        >= Math.min(waiters.element().enqueueNanos + maxWaitNanos, waiters.element().deadlineNanos)) {
-            Entry waiter = waiters.remove();
-            (waiter.mayFailEarly ? expired : retainedWaiters).add(waiter);
-            maxWaitNanos = MAX_OVERLOAD_WAIT_NANOS;
+    private synchronized List<Entry> removeWaitersDueBy(long deadlineNanos) {
+        List<Entry> removed = new ArrayList<>();
+        while (!waiters.isEmpty() && waiters.first().deadlineNanos <= deadlineNanos) {
+            removed.add(removeWaiter(waiters.first()));
         }
-        while (!retainedWaiters.isEmpty() && nowNanos >= retainedWaiters.element().deadlineNanos) {
-            expired.add(retainedWaiters.remove());
-        }
-        maxWaitNanos = waiters.isEmpty() ? MAX_BURST_WAIT_NANOS : maxWaitNanos;
-        return expired;
+        return removed;
     }
 
     @Override
     public void abort(String reason) {
-        List<Entry> aborted = new ArrayList<>();
-        synchronized (this) {
-            while (hasWaiters()) {
-                aborted.add(removeNextWaiter());
-            }
-        }
-        aborted.forEach(waiter -> waiter.step.abort(reason));
-    }
-
-    private boolean hasWaiters() {
-        return !waiters.isEmpty() || !retainedWaiters.isEmpty();
+        removeWaitersDueBy(Long.MAX_VALUE).forEach(waiter -> waiter.step.abort(reason));
     }
 
     private static final class Entry {
-        final RetryLoop step;
-        final boolean mayFailEarly;
-        final long deadlineNanos;
-        long enqueueNanos;
-        boolean hasPermit;
+        static final Comparator<Entry> OLDEST_FIRST = Comparator.<Entry>comparingLong(entry -> entry.deadlineNanos)
+                .thenComparingLong(entry -> entry.sequence);
 
-        Entry(RetryLoop step, boolean mayFailEarly, long deadlineNanos) {
+        final RetryLoop step;
+        final boolean isEvictable;
+        final long deadlineNanos;
+        long sequence;
+        long permitNanos;
+        boolean hasPermit;
+        boolean wasRefused;
+
+        Entry(RetryLoop step, boolean isEvictable, long deadlineNanos) {
             this.step = step;
-            this.mayFailEarly = mayFailEarly;
+            this.isEvictable = isEvictable;
             this.deadlineNanos = deadlineNanos;
         }
     }

@@ -9,6 +9,7 @@ import static io.varve.protocol.v1.Request.OperationCase.GET_CLUSTER_STATUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.ScriptedCluster.Attempt;
+import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.VirtualEnvironment;
@@ -41,6 +42,26 @@ class SaturationTest {
         environment.await(startCommits());
 
         assertThat(cluster.getAttempts(COMMIT)).hasSize(COMMIT_COUNT);
+    }
+
+    @Test
+    void refusalsOfOneDatabaseDoNotDelayItsNeighbor() {
+        VarveClient client = cluster.connect(cluster.newClientBuilder());
+        cluster.script(
+                COMMIT,
+                attempt -> cluster.reply(
+                        attempt,
+                        attempt.request().getDatabase().equals("flood")
+                                ? Failures.newOverloadResponse("Flood")
+                                : newReceipt(1)));
+        IntStream.range(0, COMMIT_COUNT)
+                .forEach(index -> client.getDatabase("flood").newCommit().commitAsync());
+        environment.runFor(Duration.ofSeconds(1));
+
+        CompletableFuture<?> commit = client.getDatabase("neighbor").newCommit().commitAsync();
+        environment.runFor(Duration.ofMillis(2));
+
+        assertThat(commit).isCompleted();
     }
 
     @Test

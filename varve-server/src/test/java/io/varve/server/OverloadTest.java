@@ -17,16 +17,17 @@ import org.junit.jupiter.api.Test;
 
 /** The client library against one shard whose event loop runs 1,000 tasks a second, in virtual time. */
 class OverloadTest {
-    /** Log writes use the rest of the event loop's time. */
-    private static final int CAPACITY = 740;
+    /** Log writes use the rest of the event loop's time. With their usual pacing and copies, the capacity would be 740. */
+    private static final int CAPACITY = 970;
 
     /** {@code error} is null for an acknowledged commit. */
     private record Result(long latencyMillis, Throwable error) {}
 
     private final VirtualCluster cluster = VirtualCluster.startBalanced(1, 1, 1);
-    private final VarveClient client = newClient();
+    private final VarveClient client = newClientBuilder().build();
     private final String databaseName = cluster.createDatabaseOn(0);
-    private final Database database = client.getDatabase(databaseName);
+    private Database database = client.getDatabase(databaseName);
+    private final List<CompletableFuture<Result>> allCommits = new ArrayList<>();
     private int acknowledgedCount;
     private int keyCount;
     private byte[] block = new byte[0];
@@ -37,8 +38,12 @@ class OverloadTest {
 
     @AfterEach
     void assertNoRejectedCommitWasApplied() {
+        awaitResults(allCommits);
         assertThat(cluster.environment
-                        .await(newClient().getDatabase(databaseName).getSnapshotAsync())
+                        .await(newClientBuilder()
+                                .build()
+                                .getDatabase(databaseName)
+                                .getSnapshotAsync())
                         .getVersion())
                 .isBetween(
                         (long) acknowledgedCount,
@@ -47,7 +52,7 @@ class OverloadTest {
 
     @Test
     void keepsGoodputAtThreeTimesCapacityAndRecovers() {
-        List<CompletableFuture<Result>> onset = offerCommits(3 * CAPACITY, 9, false);
+        offerCommits(3 * CAPACITY, 9, false);
         int initialAcknowledgedCount = acknowledgedCount;
         long initialResendCount = client.getCounters().resendCount();
         List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 3, false);
@@ -55,14 +60,61 @@ class OverloadTest {
         assertThat(client.getCounters().resendCount() - initialResendCount)
                 .isLessThan((acknowledgedCount - initialAcknowledgedCount) / 5);
 
-        List<CompletableFuture<Result>> recovery = offerCommits(CAPACITY / 3, 2, false);
-        assertRecovered(offerCommits(CAPACITY / 3, 1, false));
-        awaitResults(onset);
-        awaitResults(recovery);
+        offerCommits(CAPACITY / 3, 2, false);
+        assertRecovered(offerCommits(CAPACITY / 3, 5, false));
+        assertThat(surge).anyMatch(commit -> !commit.isDone());
+    }
+
+    @Test
+    void failsNoCommitWhileNodeIsTemporarilySlow() {
+        offerCommits(CAPACITY / 3, 2, false);
+        cluster.getProcess(0).taskNanos *= 5;
+        List<CompletableFuture<Result>> commits = offerCommits(CAPACITY / 3, 25, false);
+        cluster.getProcess(0).taskNanos /= 5;
+        offerCommits(CAPACITY / 3, 20, false);
+
+        assertThat(commits).allMatch(CompletableFuture::isDone);
+        assertThat(awaitResults(commits))
+                .allMatch(result -> result.error() == null)
+                .anyMatch(result -> result.latencyMillis() > 10_000);
+    }
+
+    @Test
+    void drainsBacklogAlthoughStoreHasBecomeSlower() {
+        offerCommits(CAPACITY / 3, 2, false);
+        List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 4, false);
+        cluster.getProcess(0).storeSlowdown = 5;
+        offerCommits(CAPACITY / 10, 30, false);
+
+        assertThat(surge).allMatch(commit -> commit.isDone() && commit.join().error() == null);
+    }
+
+    @Test
+    void failsOldestPlainCommitsAtMemoryLimit() {
+        database = newClientBuilder().maxPendingBytes(5 << 20).build().getDatabase(databaseName);
+        List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 7, false);
+        List<CompletableFuture<Result>> keyed = offerCommits(3 * CAPACITY, 1, true);
+        surge.addAll(offerCommits(3 * CAPACITY, 3, false));
+
+        assertThat(awaitResults(keyed)).allMatch(result -> result.error() == null);
         assertThat(awaitResults(surge))
                 .filteredOn(result -> result.error() != null)
                 .isNotEmpty()
-                .allMatch(result -> result.error() instanceof UnavailableException && result.latencyMillis() < 1000);
+                .allMatch(result -> result.error() instanceof UnavailableException
+                        && result.error().getMessage().contains("maxPendingBytes")
+                        && result.latencyMillis() > 500);
+    }
+
+    @Test
+    void sendsNoCommitJustBeforeItsDeadline() {
+        database = newClientBuilder().timeout(Duration.ofSeconds(6)).build().getDatabase(databaseName);
+        List<CompletableFuture<Result>> surge = offerCommits(2 * CAPACITY, 12, false);
+
+        assertThat(acknowledgedCount).isGreaterThan(12 * CAPACITY * 9 / 10);
+        assertThat(awaitResults(surge))
+                .filteredOn(result -> result.error() != null)
+                .isNotEmpty()
+                .allMatch(result -> result.error() instanceof UnavailableException && result.latencyMillis() > 5000);
     }
 
     @Test
@@ -71,13 +123,13 @@ class OverloadTest {
         cluster.getProcess(0).linkNanosPerByte = 500;
         block = new byte[32 << 10];
         cluster.environment.getRandom().nextBytes(block);
+        offerCommits(10, 2, false);
         offerCommits(180, 12, false);
         int initialAcknowledgedCount = acknowledgedCount;
-        List<CompletableFuture<Result>> surge = offerCommits(180, 8, false);
+        offerCommits(180, 8, false);
 
         assertThat(acknowledgedCount - initialAcknowledgedCount).isGreaterThan(8 * 45);
         offerCommits(10, 4, false);
-        assertThat(awaitResults(surge)).allMatch(result -> result.latencyMillis() < 3000);
         assertRecovered(offerCommits(10, 1, false));
     }
 
@@ -93,7 +145,7 @@ class OverloadTest {
 
     @Test
     void completesBurstWithoutError() {
-        assertThat(awaitResults(offerCommits(3 * CAPACITY / 2, 2, false))).allMatch(result -> result.error() == null);
+        assertThat(awaitResults(offerCommits(5 * CAPACITY, 2, false))).allMatch(result -> result.error() == null);
         assertThat(client.getCounters().resendCount()).isPositive();
     }
 
@@ -118,14 +170,17 @@ class OverloadTest {
         assertThat(surge.get(surge.size() - 1).join().error()).isInstanceOf(RejectedException.class);
     }
 
-    private VarveClient newClient() {
+    private VarveClient.Builder newClientBuilder() {
         return new VirtualProcess(cluster, "worker")
                 .newClientBuilder(cluster.processes.keySet())
-                .build();
+                .timeout(Duration.ofSeconds(30));
     }
 
     private void assertRecovered(List<CompletableFuture<Result>> commits) {
-        assertThat(awaitResults(commits)).allMatch(result -> result.error() == null && result.latencyMillis() < 200);
+        assertThat(awaitResults(commits))
+                .allMatch(result -> result.error() == null)
+                .filteredOn(result -> result.latencyMillis() >= 200)
+                .hasSizeLessThanOrEqualTo(commits.size() / 100);
     }
 
     private List<CompletableFuture<Result>> offerCommits(int rate, int seconds, boolean hasKey) {
@@ -143,6 +198,7 @@ class OverloadTest {
             }));
             cluster.environment.runFor(Duration.ofSeconds(1).dividedBy(rate));
         }
+        allCommits.addAll(commits);
         return commits;
     }
 
