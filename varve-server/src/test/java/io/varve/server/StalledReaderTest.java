@@ -18,6 +18,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.VarveGrpc;
+import io.varve.protocol.v1.Watch;
 import io.varve.server.http.HttpReply;
 import io.varve.server.http.HttpRoutes;
 import io.varve.server.http.HttpServer;
@@ -50,6 +51,9 @@ class StalledReaderTest {
     private static final Response BLOCK = Response.newBuilder()
             .setBlockContent(BlockContent.newBuilder().setData(ByteString.copyFrom(new byte[BLOCK_BYTES])))
             .build();
+    private static final Response PAGE = Response.newBuilder()
+            .setBlockContent(BlockContent.newBuilder().setData(ByteString.copyFrom(new byte[128 << 10])))
+            .build();
 
     private final ResponseBudget budget = new ResponseBudget(BUDGET_BYTES);
     private final AtomicInteger readCount = new AtomicInteger();
@@ -64,21 +68,25 @@ class StalledReaderTest {
     private final RpcServer server = RpcServer.start(
             ANY_PORT,
             new GuardedHandler(
-                    request -> CompletableFuture.completedFuture(BLOCK),
+                    request -> CompletableFuture.completedFuture(request.hasWatch() ? PAGE : BLOCK),
                     (request, response, nanos) -> readCount.addAndGet(response.hasFailure() ? 0 : 1)),
             ServerSecurity.DISABLED,
             budget);
 
     @Test
     void streamsShareOneBudgetAndAreDisconnected() throws Exception {
-        RequestBatch.Builder batch = RequestBatch.newBuilder();
-        IntStream.range(0, 100).forEach(id -> batch.addCallIds(id).addRequests(READ));
-        for (int index = 0; index < 20; index++) {
-            startCall(VarveGrpc.getExchangeMethod(), batch.build());
-        }
+        startStreams(READ);
 
         assertOtherReaderSucceedsAndMemoryIsReleased();
         assertThat(readCount.get()).isLessThan(2 * BUDGET_BYTES / BLOCK_BYTES);
+    }
+
+    /** A watch reserves no memory from the node, so only its unread response is charged. */
+    @Test
+    void watchersAreDisconnected() throws Exception {
+        startStreams(Request.newBuilder().setWatch(Watch.getDefaultInstance()).build());
+
+        assertOtherReaderSucceedsAndMemoryIsReleased();
     }
 
     @Test
@@ -116,6 +124,14 @@ class StalledReaderTest {
                 .equals(BLOCK));
         connections.close();
         waitUntil(() -> budget.getUsedBytes() == 0);
+    }
+
+    private void startStreams(Request request) {
+        RequestBatch.Builder batch = RequestBatch.newBuilder();
+        IntStream.range(0, 100).forEach(id -> batch.addCallIds(id).addRequests(request));
+        for (int index = 0; index < 20; index++) {
+            startCall(VarveGrpc.getExchangeMethod(), batch.build());
+        }
     }
 
     private <I, O> void startCall(MethodDescriptor<I, O> method, I message) {

@@ -21,6 +21,20 @@ class StoreBrownoutTest {
         assertThat(cluster.countTakeovers()).isEqualTo(initialTakeoverCount);
     }
 
+    /** The short outage ends between two heartbeats, so only its retries show that node 1 is affected too. */
+    @Test
+    void nodeWithRecentStoreFailuresDeclinesHandovers() {
+        load.runFor(Duration.ofSeconds(1));
+        countStoreRequests(false, Duration.ofMillis(300));
+        cluster.getProcess(1).isStoreReachable = true;
+        load.runFor(Duration.ofSeconds(1));
+
+        cluster.runSeconds(10);
+        assertThat(cluster.countTakeovers()).isEqualTo(initialTakeoverCount);
+        cluster.runSeconds(15);
+        assertThat(cluster.countTakeovers()).isGreaterThan(initialTakeoverCount);
+    }
+
     private long countStoreRequests(boolean isStoreReachable, Duration duration) {
         long initialCount = cluster.storeRequestCount;
         cluster.processes.values().forEach(process -> process.isStoreReachable = isStoreReachable);

@@ -5,6 +5,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class NetworkThreadMonitor {
     private final Executor eventLoop;
+    private final LongSupplier nanoClock;
     private final LoadShedder shedder = new LoadShedder("A network thread of the node", LoadShedder.LOCAL_TARGET_NANOS);
     private boolean isMeasuring;
 
-    NetworkThreadMonitor(Executor eventLoop) {
+    NetworkThreadMonitor(Executor eventLoop, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.eventLoop = eventLoop;
     }
 
@@ -25,11 +28,11 @@ final class NetworkThreadMonitor {
     Response findRefusal(Request request) {
         if (!isMeasuring) {
             isMeasuring = true;
-            long startNanos = System.nanoTime();
+            long startNanos = nanoClock.getAsLong();
             // Tasks run after all readable connections.
             eventLoop.execute(() -> {
                 isMeasuring = false;
-                shedder.recordDelay(startNanos, 1, System.nanoTime());
+                shedder.recordDelay(startNanos, 1, nanoClock.getAsLong());
             });
         }
         return shedder.findRefusal(request, 1, ThreadLocalRandom::current);

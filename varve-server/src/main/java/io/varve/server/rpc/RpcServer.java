@@ -168,8 +168,8 @@ public final class RpcServer implements AutoCloseable {
     /** With a direct executor, gRPC starts a call and delivers its events on the connection's event loop. */
     private CallContext newContext(ServerCall<?, ?> call, RequestHandler handler) {
         Channel connection = connections.getConnection(call);
-        NetworkThreadMonitor monitor =
-                threadMonitors.computeIfAbsent(connection.eventLoop(), NetworkThreadMonitor::new);
+        NetworkThreadMonitor monitor = threadMonitors.computeIfAbsent(
+                connection.eventLoop(), eventLoop -> new NetworkThreadMonitor(eventLoop, System::nanoTime));
         return new CallContext(handler, nodeHandler, budget, connection, monitor);
     }
 }
