@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class BacklogWindow {
     private static final double TARGET_LATENCY_FACTOR = 1.4;
+    private static final double REFUSAL_FACTOR = 0.75;
     private static final double MIN_SIZE = 0.125;
     private static final double INITIAL_SIZE = 0.5;
     private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -41,6 +42,11 @@ final class BacklogWindow {
         isLimiting =
                 size >= 1 ? callCount + 1 > size : callCount > 0 || nowNanos - lastStartNanos < latencyNanos / size;
         return !isLimiting;
+    }
+
+    /** A node may refuse at a latency below the target, and its refusals also delay new calls. */
+    void recordRefusal() {
+        size = Math.max(MIN_SIZE, size * REFUSAL_FACTOR);
     }
 
     void addCall(long nowNanos) {

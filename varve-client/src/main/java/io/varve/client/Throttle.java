@@ -34,8 +34,8 @@ final class Throttle implements Poller.Task {
     /** An older call belongs to the backlog. This age decides only the order, and fails no call. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** One permit in this many goes to the oldest call, which recent ones would otherwise starve. */
-    private static final int OLDEST_CALL_INTERVAL = 4;
+    /** Recent calls go newest first, and the backlog oldest first. One permit in this many serves the other end. */
+    private static final int REVERSAL_INTERVAL = 4;
 
     /** A call sent with fewer mean latencies than this until its deadline would risk an uncertain outcome. */
     private static final int MIN_REMAINING_LATENCIES = 10;
@@ -119,6 +119,7 @@ final class Throttle implements Poller.Task {
             }
             lastRefusedDatabase = database;
             entry.wasRefused = true;
+            backlogWindow.recordRefusal();
             // The refusal of a duplicate does not change how many calls the node has admitted.
             if (isSuspended && entry.hasPermit) {
                 limit = Math.max(0, limit * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
@@ -222,17 +223,14 @@ final class Throttle implements Poller.Task {
     /** Returns null if only the backlog waits, and more of it would delay the calls that are still arriving. */
     private @Nullable Entry selectWaiter(long nowNanos) {
         Entry newest = waiters.last();
-        if (isRecent(newest, nowNanos)) {
-            if (++permitCount % OLDEST_CALL_INTERVAL != 0) {
-                return newest;
-            }
-        } else if (nowNanos - lastArrivalNanos < RECENT_NANOS && !backlogWindow.requestCall(nowNanos)) {
+        boolean hasRecentCall = isRecent(newest, nowNanos);
+        if (!hasRecentCall && nowNanos - lastArrivalNanos < RECENT_NANOS && !backlogWindow.requestCall(nowNanos)) {
             return null;
         }
+        boolean isReversed = ++permitCount % REVERSAL_INTERVAL == 0;
         Entry oldest = waiters.first();
-        return oldest.deadlineNanos - nowNanos > MIN_REMAINING_LATENCIES * backlogWindow.getLatencyNanos()
-                ? oldest
-                : newest;
+        boolean hasTime = oldest.deadlineNanos - nowNanos > MIN_REMAINING_LATENCIES * backlogWindow.getLatencyNanos();
+        return hasRecentCall == isReversed && hasTime ? oldest : newest;
     }
 
     @Override
