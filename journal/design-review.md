@@ -19,6 +19,7 @@ without a caller. The commit path was read in the node and the shard; the other 
 | `db drop NAME` failed in a script without `--yes` | It prompts only on a terminal. `expire` still needs `--yes`, because its arguments do not show how much it removes |
 | A failed `up` quoted the previous run's log. A bad Arrow file gave a stack trace. A store path gave "scheme 'null'" | Each message now states the cause first |
 | The manual stated no block, name or commit limits, and its first `node` example lacked the TLS options that its address needs | Added and corrected |
+| Only a warning forbade a node on one server of a partitioned store. Such a node started, and afterwards no node came up on the full list | Each server holds a marker, which a node reads before its first write |
 | A killed import left its temporary files forever (239 MB for 229 MB of JSON), and a killed export left a hidden partial file | Each temporary directory holds a file lock, and the next command deletes those that are unlocked. A pid in the name would misjudge a process of another container |
 | A row of more than 2 MB could be exported as CSV but not imported again | The limit is 8 MB, and the manual states it |
 | JSON errors named a temporary file and a DuckDB setting. On a host with only loopback, every command printed a Netty warning | Removed |
@@ -41,8 +42,8 @@ I overlooked the digest until the stored-format test failed; that test now sends
 
 ## Left as it is
 
-- One server of a partitioned store, named alone, is not recognized as incomplete if it holds `cluster` or lacks the root
-  of shard 0. Recognizing it needs the partition count in the stored format.
+- An interrupted import can leave the 40 KB library that Arrow extracts into the temporary directory. The exit code of an
+  uncertain outcome needs `Runtime.halt`, which skips `deleteOnExit`.
 - An invalid database name exits with 1 and an invalid key with 2. Both mean no effect.
 - `io.varve.client` has 59 files. Splitting it would make its package-private classes public.
 

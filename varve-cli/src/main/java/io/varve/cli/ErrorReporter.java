@@ -42,7 +42,8 @@ final class ErrorReporter {
         String message = describeError(error);
         invocation.printMessage("varve: " + message);
         if (message.contains("Cannot reach 127.0.0.1:")) {
-            invocation.printMessage("Start a local cluster with 'varve up --detach', or pass --endpoints.");
+            invocation.printMessage(
+                    "Start a local cluster with 'varve up --detach', or pass --endpoints. A cluster with TLS needs --cacert.");
         }
         Fields report = new Fields()
                 .add("error", error instanceof VarveException failure ? failure.getCode() : "command_failed")

@@ -6,6 +6,7 @@ import io.varve.server.monitoring.JsonLogLayout;
 import io.varve.server.security.SecurityOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
+import io.varve.storage.PartitionedObjectStore;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -145,6 +146,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         CountDownLatch stopped = new CountDownLatch(1);
         try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
+            Startup.awaitResult(PartitionedObjectStore.checkNotPartition(store));
             NodeServer server = NodeServer.start(
                     store,
                     NodeAddresses.resolve(listen, httpListen, advertise),
@@ -155,6 +157,9 @@ public final class NodeCommand implements Callable<Integer> {
                 stopped.countDown();
             };
             Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "varve-shutdown"));
+            if (store instanceof PartitionedObjectStore partitioned) {
+                Startup.awaitResult(partitioned.markPartitions());
+            }
             commandLine.getOut().println(READY_PREFIX + server.getAddress());
             commandLine.getOut().flush();
             stopped.await();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
 public final class PartitionedObjectStore implements ObjectStore {
+    /** An empty object in every partition, which the listings of this store omit. */
+    private static final String MARKER_KEY = "partitioned";
+
     private final List<ObjectStore> partitions;
     private volatile boolean isLayoutVerified;
 
@@ -21,6 +24,32 @@ public final class PartitionedObjectStore implements ObjectStore {
             throw new IllegalArgumentException("A partitioned store needs at least one partition");
         }
         this.partitions = List.copyOf(partitions);
+    }
+
+    /**
+     * Fails with {@link StorageException} if {@code store} is a single marked partition, in which a log would seem to end early.
+     * A failed read passes: the caller's own requests retry and report an unavailable store.
+     */
+    public static CompletableFuture<Void> checkNotPartition(ObjectStore store) {
+        if (store instanceof PartitionedObjectStore) {
+            return CompletableFuture.allOf();
+        }
+        return store.get(MARKER_KEY, ByteRange.all())
+                .exceptionally(failure -> Optional.empty())
+                .thenAccept(marker -> {
+                    if (marker.isPresent()) {
+                        throw new StorageException(
+                                "The store is one server of a partitioned store; its URI must list all endpoints, in their original order",
+                                null);
+                    }
+                });
+    }
+
+    /** Marks each partition for {@link #checkNotPartition}. Another call repeats a write that failed. */
+    public CompletableFuture<Void> markPartitions() {
+        return CompletableFuture.allOf(partitions.stream()
+                .map(partition -> partition.putIfAbsent(MARKER_KEY, ByteBuffer.allocate(0)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     // Part of the storage format. The multiplication spreads keys that differ only in their last character.
@@ -39,10 +68,20 @@ public final class PartitionedObjectStore implements ObjectStore {
     /** With another number or order of partitions, existing keys would seem absent, and a log would seem to end early. */
     private CompletableFuture<Void> verifyLayout() {
         return CompletableFuture.allOf(IntStream.range(0, partitions.size())
-                        .mapToObj(index ->
-                                partitions.get(index).list("", null).thenAccept(page -> checkKeys(index, page)))
+                        .mapToObj(index -> listPartition(index, "", null).thenAccept(page -> checkKeys(index, page)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> isLayoutVerified = true);
+    }
+
+    private CompletableFuture<ListPage> listPartition(int index, String prefix, @Nullable String continuation) {
+        return partitions
+                .get(index)
+                .list(prefix, continuation)
+                .thenApply(page -> new ListPage(
+                        page.entries().stream()
+                                .filter(entry -> !entry.key().equals(MARKER_KEY))
+                                .toList(),
+                        page.continuation()));
     }
 
     private void checkKeys(int index, ListPage page) {
@@ -72,9 +111,7 @@ public final class PartitionedObjectStore implements ObjectStore {
     public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
         String[] fields = (continuation == null ? "0" : continuation).split(":", 2);
         int index = Integer.parseInt(fields[0]);
-        return partitions
-                .get(index)
-                .list(prefix, fields.length == 2 ? fields[1] : null)
+        return listPartition(index, prefix, fields.length == 2 ? fields[1] : null)
                 .thenApply(page -> {
                     if (page.continuation() != null) {
                         return new ListPage(page.entries(), index + ":" + page.continuation());

@@ -47,6 +47,23 @@ class PartitionedObjectStoreTest {
     }
 
     @Test
+    void refusesOnePartitionAloneAndHidesItsMarker() {
+        List<ObjectStore> partitions = List.of(new MemoryObjectStore(), new MemoryObjectStore());
+        assertThat(PartitionedObjectStore.checkNotPartition(partitions.get(0))).isCompleted();
+
+        new PartitionedObjectStore(partitions).markPartitions().join();
+
+        for (ObjectStore partition : partitions) {
+            assertThatThrownBy(PartitionedObjectStore.checkNotPartition(partition)::join)
+                    .hasMessageContaining("must list all endpoints");
+        }
+        ObjectStore store = new PartitionedObjectStore(partitions);
+        assertThat(PartitionedObjectStore.checkNotPartition(store)).isCompleted();
+        assertThat(store.get("absent", ByteRange.all()).join()).isEmpty();
+        assertThat(Listings.listKeys(store)).isEmpty();
+    }
+
+    @Test
     void failsReadsAfterPartitionsAreReorderedAddedOrRemoved() {
         ObjectStore first = new MemoryObjectStore();
         ObjectStore second = new MemoryObjectStore();
