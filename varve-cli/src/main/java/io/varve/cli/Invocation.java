@@ -6,6 +6,7 @@ import io.varve.cli.output.TerminalText;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** The streams of one run of a command, and the state that decides how a failure or a signal ends it. */
@@ -13,7 +14,8 @@ public final class Invocation {
     private final CountingOutputStream stdout;
     private final PrintWriter stderr;
     private OutputFormat format = OutputFormat.TABLE;
-    private volatile boolean isInterruptible;
+    private boolean isInterruptible;
+    private boolean isExiting;
     private volatile @Nullable SentMutation sentMutation;
 
     Invocation(OutputStream stdout, OutputStream stderr) {
@@ -27,11 +29,16 @@ public final class Invocation {
     }
 
     /** From now on, SIGINT and SIGTERM interrupt the command, which then cleans up and selects the exit code. */
-    public void enableInterrupts() {
+    public synchronized void enableInterrupts() {
+        if (isExiting) {
+            throw new CancellationException("The process is exiting because of a signal");
+        }
         isInterruptible = true;
     }
 
-    boolean isInterruptible() {
+    /** Returns whether the command takes interrupts. If not, it can no longer send a mutation. */
+    synchronized boolean recordSignal() {
+        isExiting = !isInterruptible;
         return isInterruptible;
     }
 

@@ -43,7 +43,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.OptionSpec;
@@ -64,7 +63,6 @@ import picocli.CommandLine.Model.OptionSpec;
             "5:The key or request id was already used for other content"
         })
 public final class VarveCommand {
-    private static final long INTERRUPT_TIMEOUT_SECONDS = 10;
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
@@ -110,16 +108,7 @@ public final class VarveCommand {
         // Unlike System.out, this stream reports a closed pipe or a full disk.
         Invocation invocation = new Invocation(new FileOutputStream(FileDescriptor.out), System.err);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
-        Thread mainThread = Thread.currentThread();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            // A normal exit must not halt, which would skip the deletion of temporary files.
-            if (invocation.isInterruptible() && !exitCode.isDone()) {
-                mainThread.interrupt();
-                exitCode.completeOnTimeout(
-                        invocation.getFailureExitCode(), INTERRUPT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-                Runtime.getRuntime().halt(exitCode.join());
-            }
-        }));
+        Runtime.getRuntime().addShutdownHook(new SignalHook(invocation, exitCode));
         exitCode.complete(executeCommand(invocation, List.of(arguments)));
         System.exit(exitCode.join());
     }

@@ -58,6 +58,23 @@ class UncertainCommitTest {
     }
 
     @Test
+    void keepsExitCodeIfSignalFollowsTheCommand(@TempDir Path directory) {
+        try (JavaProcess process = new JavaCommand(LateSignal.class.getName(), directory.resolve("log")).start()) {
+            assertThat(process.waitForExit(Duration.ofMinutes(1))).isEqualTo(4);
+        }
+    }
+
+    /** Exits from another thread, as the JVM's signal handler does, after the command has its exit code. */
+    static final class LateSignal {
+        public static void main(String[] arguments) {
+            Invocation invocation = new Invocation(System.out, System.err);
+            invocation.enableInterrupts();
+            Runtime.getRuntime().addShutdownHook(new SignalHook(invocation, CompletableFuture.completedFuture(4)));
+            new Thread(() -> System.exit(143)).start();
+        }
+    }
+
+    @Test
     void reportsUnreachableClusterAsPlainErrorOnlyForNewRequest() throws IOException {
         try (Socket unconnected = new Socket()) {
             unconnected.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
