@@ -8,7 +8,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class BacklogWindow {
     private static final double TARGET_LATENCY_FACTOR = 1.4;
-    private static final double REFUSAL_FACTOR = 0.75;
+
+    /** A node refuses calls to its busiest shard while its other shards are still fast, so their windows must shrink too. */
+    private static final double REFUSAL_RATIO = 0.5;
+
     private static final double MIN_SIZE = 0.125;
     private static final double INITIAL_SIZE = 0.5;
     private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -24,6 +27,7 @@ final class BacklogWindow {
     private long lastStartNanos;
     private int callCount;
     private boolean isLimiting;
+    private boolean overlapsRefusal;
 
     /** Delays growth by a whole period, in which a client that started during the overload measures its baseline. */
     private boolean wasRecentlyRefused;
@@ -44,11 +48,6 @@ final class BacklogWindow {
         return !isLimiting;
     }
 
-    /** A node may refuse at a latency below the target, and its refusals also delay new calls. */
-    void recordRefusal() {
-        size = Math.max(MIN_SIZE, size * REFUSAL_FACTOR);
-    }
-
     void addCall(long nowNanos) {
         callCount++;
         lastStartNanos = nowNanos;
@@ -56,7 +55,9 @@ final class BacklogWindow {
 
     /** Over one round trip, multiplies the size by the ratio of the target to the latency. */
     void removeCall() {
-        double ratio = Math.min(TARGET_LATENCY_FACTOR, TARGET_LATENCY_FACTOR * baselineNanos / latencyNanos);
+        double ratio = Math.min(
+                overlapsRefusal ? REFUSAL_RATIO : TARGET_LATENCY_FACTOR,
+                TARGET_LATENCY_FACTOR * baselineNanos / latencyNanos);
         if (ratio < 1 || (isLimiting && !wasRecentlyRefused && 2 * callCount >= size)) {
             size = Math.max(MIN_SIZE, size + ratio - 1);
         }
@@ -68,10 +69,11 @@ final class BacklogWindow {
         return latencyNanos;
     }
 
-    /** Records any call of the shard, with times from the {@link Poller}'s clock. */
+    /** Records any call of the shard and the last refusal by its node, with times from the {@link Poller}'s clock. */
     void recordLatency(long startNanos, long nowNanos, long lastRefusalNanos) {
         long sampleNanos = nowNanos - startNanos + Poller.INTERVAL_NANOS;
         latencyNanos += (sampleNanos - latencyNanos) / (MIN_SAMPLE_COUNT + size);
+        overlapsRefusal = lastRefusalNanos >= startNanos;
         wasRecentlyRefused = nowNanos - lastRefusalNanos < 2 * MIN_PERIOD_NANOS;
         periodSumNanos += sampleNanos;
         if (++periodSampleCount < MIN_SAMPLE_COUNT || nowNanos - periodStartNanos < MIN_PERIOD_NANOS) {

@@ -26,6 +26,7 @@ final class NodeState {
     private volatile long roundTripNanos;
 
     private volatile long transferLatencyNanos;
+    private volatile long lastRefusalNanos = Long.MIN_VALUE / 2;
     // Guarded by this.
     private final BitSet requestedShards = new BitSet();
     private boolean isProbePending;
@@ -55,6 +56,15 @@ final class NodeState {
 
     void recordTransferLatency(long latencyNanos) {
         transferLatencyNanos = latencyNanos;
+    }
+
+    /** Returns when the node last answered {@code OVERLOADED}, for any shard. */
+    long getLastRefusalNanos() {
+        return lastRefusalNanos;
+    }
+
+    void recordRefusal(long nowNanos) {
+        lastRefusalNanos = nowNanos;
     }
 
     void recordReply(boolean isProbe, long sendNanos, long nowNanos) {

@@ -72,6 +72,11 @@ final class RetryLoop implements Poller.Task {
         return notAdmittedCount < attemptCount;
     }
 
+    /** Returns the node of the latest attempt, or null if there was none. */
+    synchronized @Nullable NodeState findLatestNode() {
+        return latestAttempt == null ? null : latestAttempt.selection.node();
+    }
+
     /** Sets, before the start, who learns of each {@code OVERLOADED} response. */
     void setRefusalListener(Consumer<Failure> listener) {
         refusalListener = listener;
@@ -234,6 +239,7 @@ final class RetryLoop implements Poller.Task {
             releaseReplayedResult(nowNanos);
         }
         if (Failures.hasCode(result, FailureCode.OVERLOADED)) {
+            attempt.selection.node().recordRefusal(nowNanos);
             refusalListener.accept(result.getFailure());
         }
     }

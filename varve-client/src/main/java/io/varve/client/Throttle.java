@@ -25,10 +25,11 @@ final class Throttle implements Poller.Task {
     /** A refusal also removes this share, because the first limit includes all calls sent before the overload was seen. */
     private static final double DECREASE_SHARE = 0.005;
 
-    /** After this time without a refusal, the limit rises even without completions, which a slow store delays. */
-    private static final long FAST_INCREASE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** After this time without a refusal, the limit rises faster, and even without completions, which a slow store delays. */
+    private static final long FAST_INCREASE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private static final double FAST_INCREASE_PER_POLL = 1.03;
+    private static final double FAST_INCREASE_PER_COMPLETION = 0.3;
+    private static final double FAST_INCREASE_PER_POLL = 1.01;
     private static final long LIMIT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** An older call belongs to the backlog. This age decides only the order, and fails no call. */
@@ -119,7 +120,6 @@ final class Throttle implements Poller.Task {
             }
             lastRefusedDatabase = database;
             entry.wasRefused = true;
-            backlogWindow.recordRefusal();
             // The refusal of a duplicate does not change how many calls the node has admitted.
             if (isSuspended && entry.hasPermit) {
                 limit = Math.max(0, limit * (1 - DECREASE_SHARE) - DECREASE_PER_REFUSAL);
@@ -133,20 +133,24 @@ final class Throttle implements Poller.Task {
     }
 
     private void recordCompletion(Entry entry) {
+        NodeState node = entry.step.findLatestNode();
         synchronized (this) {
             if (!entry.hasPermit) {
                 removeWaiter(entry);
                 return;
             }
             // The latency of a refused call includes its backoff.
-            if (!entry.wasRefused) {
-                backlogWindow.recordLatency(entry.permitNanos, poller.getTimeNanos(), lastRefusalNanos);
+            if (!entry.wasRefused && node != null) {
+                backlogWindow.recordLatency(entry.permitNanos, poller.getTimeNanos(), node.getLastRefusalNanos());
             }
             releasePermit(entry);
             if (waiters.isEmpty()) {
                 return;
             }
-            limit += isNearLimit() ? INCREASE_PER_COMPLETION : 0;
+            if (isNearLimit()) {
+                boolean isFast = entry.permitNanos - lastRefusalNanos >= FAST_INCREASE_NANOS;
+                limit += isFast ? FAST_INCREASE_PER_COMPLETION : INCREASE_PER_COMPLETION;
+            }
         }
         startWaitingSteps();
     }
@@ -189,7 +193,7 @@ final class Throttle implements Poller.Task {
 
     /** A node refuses a flooding database alone, and its neighbors must not wait behind it here. */
     private boolean isLimitApplicable(String database) {
-        return database.equals(lastRefusedDatabase) || poller.getTimeNanos() < shardWideEndNanos;
+        return database.equals(lastRefusedDatabase) || lastRefusalNanos < shardWideEndNanos;
     }
 
     /** A limit that grew while it was unused would not hold back the next surge. */
