@@ -69,7 +69,7 @@ final class OverloadWorkload extends Workload {
                 case BLOCKS ->
                     runSurge(
                             options,
-                            Traffic.ofAppends(3000.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(64 << 10)));
+                            Traffic.ofAppends(4000.0 * totalCpuCount, DATABASE_COUNT, BlockSizes.ofFixed(64 << 10)));
                 case READERS ->
                     runBesideFleet(options, StalledReaderScenario.DURATION_SECONDS, StalledReaderScenario::new);
                 case STORE -> runBesideFleet(options, StoreFaultScenario.DURATION_SECONDS, StoreFaultScenario::new);
