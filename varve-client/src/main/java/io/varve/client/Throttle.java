@@ -41,7 +41,7 @@ final class Throttle implements Poller.Task {
     /** A call sent with fewer mean latencies than this until its deadline would risk an uncertain outcome. */
     private static final int MIN_REMAINING_LATENCIES = 10;
 
-    /** For that reason, a waiting call ends at most this share of its timeout early. */
+    /** For that reason, an evictable call ends at most this share of its timeout early. Others could be uncertain. */
     private static final double MAX_MARGIN_SHARE = 0.125;
 
     private final Poller poller;
@@ -245,7 +245,8 @@ final class Throttle implements Poller.Task {
         synchronized (this) {
             long marginNanos = (long) Math.min(
                     MIN_REMAINING_LATENCIES * backlogWindow.getLatencyNanos(), MAX_MARGIN_SHARE * timeoutNanos);
-            expired = removeWaitersDueBy(nowNanos + marginNanos);
+            expired = removeWaitersDueBy(evictableWaiters, nowNanos + marginNanos);
+            expired.addAll(removeWaitersDueBy(waiters, nowNanos));
             cause = lastRefusal.getMessage();
             if (nowNanos - lastRefusalNanos >= TimeUnit.MILLISECONDS.toNanos(lastRefusal.getRetryDelayMs())) {
                 limit = Math.max(limit, 1);
@@ -264,17 +265,17 @@ final class Throttle implements Poller.Task {
         return isLimited;
     }
 
-    private synchronized List<Entry> removeWaitersDueBy(long deadlineNanos) {
+    private synchronized List<Entry> removeWaitersDueBy(NavigableSet<Entry> queue, long deadlineNanos) {
         List<Entry> removed = new ArrayList<>();
-        while (!waiters.isEmpty() && waiters.first().deadlineNanos <= deadlineNanos) {
-            removed.add(removeWaiter(waiters.first()));
+        while (!queue.isEmpty() && queue.first().deadlineNanos <= deadlineNanos) {
+            removed.add(removeWaiter(queue.first()));
         }
         return removed;
     }
 
     @Override
     public void abort(String reason) {
-        removeWaitersDueBy(Long.MAX_VALUE).forEach(waiter -> waiter.step.abort(reason));
+        removeWaitersDueBy(waiters, Long.MAX_VALUE).forEach(waiter -> waiter.step.abort(reason));
     }
 
     private static final class Entry {
