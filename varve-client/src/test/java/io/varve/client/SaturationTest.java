@@ -65,6 +65,24 @@ class SaturationTest {
     }
 
     @Test
+    void throttledCallWithKeyWaitsForItsWholeTimeout() {
+        Database throttled = cluster.connect(cluster.newClientBuilder().timeout(Duration.ofSeconds(8)))
+                .getDatabase("acme");
+        cluster.script(COMMIT, attempt -> cluster.runAfter(100, () -> cluster.reply(attempt, newReceipt(1))));
+        for (int index = 0; index < 100; index++) {
+            environment.await(throttled.newCommit().commitAsync());
+        }
+        cluster.respond(COMMIT, Failures.newOverloadResponse("Flood"));
+
+        CompletableFuture<?> commit =
+                throttled.newCommit().idempotencyKey("job").commitAsync();
+        environment.runFor(Duration.ofMillis(7900));
+        assertThat(commit).isNotDone();
+        environment.runFor(Duration.ofMillis(200));
+        assertThat(commit).isCompletedExceptionally();
+    }
+
+    @Test
     void keepsBlocksOnLeaderThatIsSilentForTwoRetransmissionTimeouts() {
         cluster.silentNodes.add(LEADER);
         CompletableFuture<?> earlyCommits = startCommits();
