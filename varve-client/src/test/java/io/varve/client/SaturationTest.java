@@ -83,6 +83,18 @@ class SaturationTest {
     }
 
     @Test
+    void limitRecoversWithinFewRoundTripsOfLastRefusal() {
+        cluster.respond(COMMIT, Failures.newOverloadResponse("Overloaded"));
+        CompletableFuture<?> commits = startCommits();
+        environment.runFor(Duration.ofMillis(200));
+
+        cluster.script(COMMIT, attempt -> cluster.runAfter(50, () -> cluster.reply(attempt, newReceipt(1))));
+        environment.runFor(Duration.ofMillis(1500));
+
+        assertThat(commits).isCompleted();
+    }
+
+    @Test
     void keepsBlocksOnLeaderThatIsSilentForTwoRetransmissionTimeouts() {
         cluster.silentNodes.add(LEADER);
         CompletableFuture<?> earlyCommits = startCommits();
