@@ -63,6 +63,9 @@ final class Throttle implements Poller.Task {
     private long shardWideEndNanos;
     private boolean isStartingSteps;
 
+    /** Holds until the queue is empty. Serving an old commit then only makes a newer one wait or fail. */
+    private boolean hasEvicted;
+
     Throttle(Poller poller, long timeoutNanos) {
         this.poller = poller;
         this.timeoutNanos = timeoutNanos;
@@ -100,6 +103,7 @@ final class Throttle implements Poller.Task {
             if (evictableWaiters.isEmpty()) {
                 return false;
             }
+            hasEvicted = true;
             entry = removeWaiter(evictableWaiters.first());
         }
         entry.step.finish(failure);
@@ -165,6 +169,7 @@ final class Throttle implements Poller.Task {
 
     private Entry removeWaiter(Entry entry) {
         waiters.remove(entry);
+        hasEvicted &= !waiters.isEmpty();
         evictableWaiters.remove(entry);
         evictableCount = evictableWaiters.size();
         return entry;
@@ -231,8 +236,11 @@ final class Throttle implements Poller.Task {
         if (!hasRecentCall && nowNanos - lastArrivalNanos < RECENT_NANOS && !backlogWindow.requestCall(nowNanos)) {
             return null;
         }
-        boolean isReversed = ++permitCount % REVERSAL_INTERVAL == 0;
         Entry oldest = waiters.first();
+        if (hasRecentCall && hasEvicted && oldest.isEvictable) {
+            return newest;
+        }
+        boolean isReversed = ++permitCount % REVERSAL_INTERVAL == 0;
         boolean hasTime = oldest.deadlineNanos - nowNanos > MIN_REMAINING_LATENCIES * backlogWindow.getLatencyNanos();
         return hasRecentCall == isReversed && hasTime ? oldest : newest;
     }

@@ -106,6 +106,17 @@ class OverloadTest {
     }
 
     @Test
+    void recoversAtHighLoadAfterMemoryLimitWasReached() {
+        database = newClientBuilder().maxPendingBytes(5 << 20).build().getDatabase(databaseName);
+        offerCommits(3 * CAPACITY, 5, false);
+        offerCommits(CAPACITY * 4 / 5, 2, false);
+
+        assertThat(awaitResults(offerCommits(CAPACITY * 4 / 5, 3, false)))
+                .filteredOn(result -> result.latencyMillis() > 1000)
+                .hasSizeLessThan(CAPACITY / 50);
+    }
+
+    @Test
     void sendsNoCommitJustBeforeItsDeadline() {
         database = newClientBuilder().timeout(Duration.ofSeconds(6)).build().getDatabase(databaseName);
         List<CompletableFuture<Result>> surge = offerCommits(2 * CAPACITY, 12, false);
