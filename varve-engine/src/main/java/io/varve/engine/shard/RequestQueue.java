@@ -20,6 +20,9 @@ final class RequestQueue {
     /** Only the requests beyond this count are charged to the node, whose counter all shards share. */
     private static final int MAX_TASK_COUNT = 32;
 
+    /** A short queue waits mostly for other work, so its delay for each request would overestimate that of a burst. */
+    private static final int MIN_BURST_SIZE = 256;
+
     private record Entry(
             Request request, CompletableFuture<Response> reply, long enqueueNanos, int queueSize, long chargedBytes) {}
 
@@ -76,7 +79,10 @@ final class RequestQueue {
             eventLoop.execute(task);
         }
         addFreeBytes(entry.chargedBytes());
-        shedder.recordDelay(entry.enqueueNanos(), entry.queueSize(), environment.nanoTime());
+        long nowNanos = environment.nanoTime();
+        boolean isLate = nowNanos - entry.enqueueNanos() > LoadShedder.LOCAL_TARGET_NANOS;
+        int queueSize = Math.max(entry.queueSize(), isLate ? MAX_TASK_COUNT : MIN_BURST_SIZE);
+        shedder.recordDelay(entry.enqueueNanos(), queueSize, nowNanos);
         executor.accept(entry.request(), entry.reply());
     }
 
