@@ -36,10 +36,38 @@ mutations of a shard: one less for each refusal, a twentieth more for each compl
 
 - The limit grew only with completions. On a starved machine, 42 refusals then failed 3,726 commits. It now also grows with time.
 - Refused calls re-sent outside the limit, and 37% of all attempts were refused. They now return to the queue: 5%.
-- Calls failed after waiting 2 s, which nodes with cold code exceeded. They now wait 4 s. The cost is that the backlog of a
-  surge too short to cause failures can need, by calculation, 8 s to drain at half of the capacity.
+- Calls failed after a fixed wait. At 2 s, a rolling restart at 30% load failed 1,281 commits, and 4 s only moved the problem.
 
-A keyed call cannot fail plainly without a round trip (R11), so it waits until its timeout, mostly behind newer calls.
+A call now waits for its own timeout. Only the memory limit fails it much earlier, oldest first, so that one shard's backlog
+fails no read. A burst of 200,000 commits to a cold node with two CPUs completed in 16 s with no failure. The cost is that an
+overloaded client fills a quarter of its heap, and its errors take seconds: a median of 3 to 5 s in place of 260 ms.
+
+The backlog then outlasts the surge, and new calls must not wait for it, in the client or on the node:
+
+| Problem | Evidence | Change |
+|---|---|---|
+| Refusals begin only when the node's queue is long | By design, 1 s for a saturated link | `BacklogWindow` admits old calls while latency is within 1.4 times its baseline |
+| Other shards' backlogs can keep the busiest shard overloaded | Suspected; no gain was measured alone | A node's refusal shrinks the windows of all its shards |
+| The limit grew with each poll, and a backlog makes polls rare | Recovery took 8 s | It also grows quickly with completions: 1 s, but not in every run |
+| A quarter of the permits went to the oldest calls | No recovery at 80% load in virtual time | Not after an eviction, when it saves no call |
+| The node divided a 20 ms wait by a queue length of one, and multiplied it by the next burst | Refusals continued at half load, and recovery took 7 s | Short queues count as longer ones. Goodput rose from 33,000 to 49,400 commits/s, and recovery took 1 s |
+
+## A saturated CPU
+
+With 64 KiB commits, goodput was 67 to 77%. Refused payloads were not the main cause: they were 4 to 11% of the attempts.
+The node spent its only CPU on store requests that lower latency when CPU time is free. Above 90% utilization, `CpuMonitor`
+now makes shards cut one segment for each write latency, with no simultaneous copies and no read-backs.
+
+| During a surge | Before | After |
+|---|---|---|
+| 64 KiB, store requests/s | 2,155 | 1,043 |
+| 1 KiB, store requests/s | 3,139 | 550 |
+| `OverloadTest`, commits/s | 740 | 970 |
+
+On the busy machine, the 64 KiB runs showed no gain in goodput from this alone (4,559 and 4,207 commits/s). Two other losses remain.
+The first overload runs new code paths, and recompilation takes 10 to 30% of the CPU for several seconds. Also, on a quiet
+machine the node served 5,100 and 5,700 commits/s during two surges, and about 8,500 just after them, while the backlog drained.
+The generators compress 1.4 GB/s during a surge and probably slow the node's CPU, but that was not isolated.
 
 ## A refusal that was executed
 
