@@ -95,3 +95,8 @@ The commit itself was waiting behind other stepped commits of its database, each
 Seed 5 failed again after the two fixes. Now a step inherits the pages and the reads of its predecessor, and the seed passes. With
 every setting at its worst (16 KiB cache, 128-byte pages, 1.5 s timeout, 4 calls a worker), 2 of 1,200 seeds timed out without
 this change and none with it, which is too few to prove that the timeout cannot recur.
+
+The next 100,000 seeds had no such timeout, but one of another kind. In seed 49695, hung store requests had made a leader's
+median read latency about 10 s. Its reads of `root` are a quarter of that median apart, so 20 s after the faults a request for the
+latest version still waited 2.5 s, and so few reads hardly changed the median. The medians that set timers are now at most
+16 times the latest sample.

@@ -68,12 +68,12 @@ public final class HedgePolicy {
 
     /** Returns the median latency of a small write. */
     public long getWriteLatencyNanos() {
-        return writeLatencies.get(0).getQuantileNanos(0.5);
+        return writeLatencies.get(0).getCurrentMedianNanos();
     }
 
     /** Returns the median latency of a small read. */
     public long getReadLatencyNanos() {
-        return readLatencies.get(0).getQuantileNanos(0.5);
+        return readLatencies.get(0).getCurrentMedianNanos();
     }
 
     /** Returns whether the store runs overlapping writes to one key, without which a hedge cannot win. */

@@ -9,23 +9,32 @@ import java.util.concurrent.atomic.AtomicReference;
 final class LatencyWindow {
     private static final int CAPACITY = 512;
     private static final int SORT_INTERVAL = 64;
+    private static final int MAX_MEDIAN_TO_LAST_RATIO = 16;
 
     private final long[] samples = new long[CAPACITY];
     private long sampleCount;
+    private volatile long lastSampleNanos;
     private final AtomicReference<long[]> sortedSamples;
 
     /** Creates a window whose quantiles are {@code initialNanos} until the first sample. */
     LatencyWindow(long initialNanos) {
         sortedSamples = new AtomicReference<>(new long[] {initialNanos});
+        lastSampleNanos = initialNanos;
     }
 
     synchronized void addSample(long latencyNanos) {
         samples[(int) (sampleCount++ % CAPACITY)] = latencyNanos;
+        lastSampleNanos = latencyNanos;
         if (sampleCount < SORT_INTERVAL || sampleCount % SORT_INTERVAL == 0) {
             long[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, CAPACITY));
             Arrays.sort(sorted);
             sortedSamples.set(sorted);
         }
+    }
+
+    /** Hung requests can fill the window, and requests that were paced by that median would replace them only slowly. */
+    long getCurrentMedianNanos() {
+        return Math.min(getQuantileNanos(0.5), MAX_MEDIAN_TO_LAST_RATIO * lastSampleNanos);
     }
 
     long getQuantileNanos(double quantile) {
