@@ -44,8 +44,10 @@ A flood offers 20,000 or 30,000 commits/s in bursts of 12 s, alternately to 16 d
 | 94ee4db | 1 | Default | 14,924 | | 0 |
 | 94ee4db | 1 | 409 for overlapping writes | 15,899 | | 0 |
 | 94ee4db | 1 | Flood | 8,970 | 912,672, 702,768 | 0 |
+| ec5a578 | 5, with four cores a node | 409 for overlapping writes | 31,744 | | 0 |
 
 In the second run, which had no flood, 37% of the `fleet` commits failed without effect. The client of that commit failed throttled calls after 4 s.
+At ec5a578, on the larger nodes, none of 415,115 failed.
 
 | Finding | Cause | Fix |
 |---|---|---|

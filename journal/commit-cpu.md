@@ -130,3 +130,5 @@ loops used 0.47 cores.
 - JVM options at 300,000/s, where the defaults use 22.7 cores: no concurrent refinement 22.7, `prefetchw` for allocation
   23.6, the parallel collector 22.3. With the JVM's own inlining limits, the workers' compilers still used 5.4 cores
   after 16 s, and the run collapsed.
+- Two sender threads in a worker instead of one, with load shedding. One run of each held 400,000/s, with a p99 of 148 and
+  136 ms. Another of each, while the host withheld 5 to 7% of the CPU time, was stopped after 130 s without a result.

@@ -36,3 +36,10 @@ processes and each of three nodes get SIGKILL. 5% of writes and 20% of deletes l
 |---|---|---|---|---|---|
 | Block objects | 4,000, 1,000, 0 | 15 s | 10,294 | 142 s | 0 |
 | Also the log, the index and roots (5,696 requests) | 4,000, 1,000, 0 | 18 s | 9,351 | 136 s | 0 |
+
+## Neighbors of 5,000 concurrent imports
+
+Other tenants' p99 rises when 5,000 imports start at once. The guess was that thousands of small uploads each open a store
+connection and delay log writes. Limiting a node to 256 staged batches in progress did not confirm it: three alternating runs gave
+ratios of 1.42, 1.45 and 5.9 with the limit, and 1.45, 1.96 and 4.3 without. The limit was not kept. Only the two runs in which
+the host withheld under 2% of the CPU time were both below 1.5; the cause of the others is not established.
