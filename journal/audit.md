@@ -26,7 +26,7 @@ Not checked: ledger expiry, reclamation deadlines, the other limits, type infere
 
 Three Java processes, one with a 700 ms timeout and one that is killed repeatedly, log each call before and after it, as do
 HTTP and command-line callers. Three nodes with 8 shards also serve `fleet`, and the simulator cycles through 17 kinds of fault.
-Each of the 42 checks detected a record that was altered to violate it. Every run reached multi-key slots and overload refusals.
+Each of the 42 checks detected a record that was altered to violate it. Every run reached multi-key slots, and all but one overload refusals.
 
 | Setting | `fleet` | Node faults |
 |---|---|---|
@@ -44,6 +44,9 @@ A flood offers 20,000 or 30,000 commits/s in bursts of 12 s, alternately to 16 d
 | 94ee4db | 1 | Default | 14,924 | | 0 |
 | 94ee4db | 1 | 409 for overlapping writes | 15,899 | | 0 |
 | 94ee4db | 1 | Flood | 8,970 | 912,672, 702,768 | 0 |
+| ec5a578 | 1 | Default | 35,878 | | 0 |
+| ec5a578 | 1 | 409 for overlapping writes | 36,402 | | 0 |
+| ec5a578 | 1 | Flood | 22,771 | 1,082,629, 1,019,479 | 0 |
 | ec5a578 | 5, with four cores a node | 409 for overlapping writes | 31,744 | | 0 |
 
 In the second run, which had no flood, 37% of the `fleet` commits failed without effect. The client of that commit failed throttled calls after 4 s.
