@@ -96,3 +96,9 @@ sends probes on its request connection, and closes an idle block connection afte
 the standby for the new leader every 20 ms: 60,000 requests a second from 1,200 clients (calculated). One with a single call
 now asks every 120 ms. A run with the 20 ms interval, on a machine busy with other work, reached a load average of 700 and
 did not finish. [Scale](../docs/scale.md#many-nodes) has the result on an idle machine.
+
+## A run that collapsed
+
+One of three runs at ec5a578 failed 67,306 commits, with the simulator and the generator behind too. Six more runs were made to
+reproduce it, and none did, so its cause is unknown. Three of those six stalled for 410 to 654 ms after SIGKILL, whereas three runs of
+7b77a9d had stalled for 262 to 341 ms on another machine. The two commits were not compared alternately.
