@@ -36,3 +36,10 @@ as all null, not all valid.
 A hash of the files in the commit message would expire with the version, while the key's content digest is kept forever. So equal rows
 must give equal blocks: blocks are cut by row sizes alone, bytes under nulls are never copied, and a block holds only the columns that
 the files have, so that adding a column changes no replay.
+
+## Raw blocks in a typed table
+
+A raw block makes a typed table unreadable, and only the command line refused one. Requiring `expected_metadata` for every table that
+has metadata would have refused programs that keep an offset or a description there. Recognizing the schema in the engine would
+make it aware of rows. So the writer of the metadata sets `metadata_required`, which typed tables always do. The flag is not in the
+content digest, so that earlier keyed imports still replay. The cost is that a table from an earlier build lacks the flag until its schema changes.
