@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.varve</groupId>
   <artifactId>varve-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A versioned database engine on an object store</description>
 
@@ -15,18 +15,23 @@
   </licenses>
 
   <modules>
-    <module>varve-storage</module>
-    <module>varve-store-simulator</module>
-    <module>varve-storage-s3</module>
-    <module>varve-protocol</module>
-    <module>varve-engine</module>
-    <module>varve-client</module>
-    <module>varve-table</module>
-    <module>varve-server</module>
-    <module>varve-cluster</module>
-    <module>varve-bench</module>
-    <module>varve-verify</module>
-    <module>varve-cli</module>
+    <module>api/varve-client</module>
+    <module>api/varve-sql</module>
+    <module>api/varve-storage</module>
+    <module>api/varve-table</module>
+    <module>core/varve-engine</module>
+    <module>core/varve-protocol</module>
+    <module>core/varve-rpc</module>
+    <module>core/varve-runtime</module>
+    <module>core/varve-server</module>
+    <module>adapters/varve-storage-s3</module>
+    <module>apps/varve-cli</module>
+    <module>apps/varve-node</module>
+    <module>dev/varve-bench</module>
+    <module>dev/varve-local-cluster</module>
+    <module>dev/varve-store-simulator</module>
+    <module>dev/varve-tools</module>
+    <module>dev/varve-verify</module>
     <module>examples/java</module>
   </modules>
 
@@ -176,32 +181,17 @@
       </dependency>
       <dependency>
         <groupId>io.varve</groupId>
-        <artifactId>varve-storage</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.varve</groupId>
-        <artifactId>varve-store-simulator</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.varve</groupId>
-        <artifactId>varve-storage-s3</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.varve</groupId>
-        <artifactId>varve-protocol</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.varve</groupId>
-        <artifactId>varve-engine</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.varve</groupId>
         <artifactId>varve-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-storage</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -211,12 +201,42 @@
       </dependency>
       <dependency>
         <groupId>io.varve</groupId>
+        <artifactId>varve-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-rpc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
         <artifactId>varve-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.varve</groupId>
-        <artifactId>varve-cluster</artifactId>
+        <artifactId>varve-storage-s3</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -226,12 +246,22 @@
       </dependency>
       <dependency>
         <groupId>io.varve</groupId>
-        <artifactId>varve-verify</artifactId>
+        <artifactId>varve-local-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.varve</groupId>
-        <artifactId>varve-cli</artifactId>
+        <artifactId>varve-store-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-tools</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-verify</artifactId>
         <version>${project.version}</version>
       </dependency>
     </dependencies>
@@ -272,6 +302,13 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <configuration>
+            <archive>
+              <manifest>
+                <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+              </manifest>
+            </archive>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
@@ -312,7 +349,7 @@
     <profile>
       <id>peers</id>
       <modules>
-        <module>peers</module>
+        <module>dev/peers</module>
       </modules>
     </profile>
     <!-- Tests tagged "slow" run only if -Dtest selects them, or with -DexcludedGroups= as in .ci/run. -->

@@ -1,0 +1,64 @@
+package io.varve.sql.internal.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.sql.internal.query.FileFormat;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how to read the files of an import. */
+public final class ImportOptions {
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv, json, jsonl, parquet or arrow. Default: from each file's extension.")
+    @Nullable
+    FileFormat format;
+
+    @Option(
+            names = "--type",
+            paramLabel = "COLUMN=TYPE",
+            description = "The SQL type of a new table's column. Default: inferred.")
+    Map<String, String> types = new LinkedHashMap<>();
+
+    @Option(
+            names = "--date-format",
+            paramLabel = "FORMAT",
+            description = "Also reads dates or timestamps in this strptime format, such as %%d/%%m/%%Y.")
+    @Nullable
+    String dateFormat;
+
+    @Option(
+            names = "--delimiter",
+            paramLabel = "CHARACTER",
+            description = "CSV: the field separator. Default: comma, semicolon, tab or |, from the header.")
+    @Nullable
+    Character delimiter;
+
+    @Option(
+            names = "--decimal-separator",
+            paramLabel = "CHARACTER",
+            description = "CSV: a point or a comma. Default: from the first rows.")
+    @Nullable
+    Character decimalSeparator;
+
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            description = "CSV: an unquoted field that means null, such as NA, besides the empty one.")
+    List<String> nullValues = new ArrayList<>();
+
+    @Option(names = "--skip-lines", paramLabel = "N", description = "CSV: the number of lines above the header.")
+    int skippedLineCount;
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "The encoding of text files, such as windows-1252 or UTF-16. Default: UTF-8.")
+    Charset encoding = UTF_8;
+}

@@ -1,0 +1,113 @@
+package io.varve.sql.internal.importer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import io.varve.sql.internal.query.FileFormat;
+import io.varve.sql.internal.query.SqlSession;
+import io.varve.table.TableException;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.GZIPInputStream;
+
+/** A file of an import, by the name that the user gave. */
+record InputFile(String name, long sizeBytes, SourceFile source) {
+    static InputFile open(SqlSession session, String name, ImportOptions options) throws IOException {
+        FileFormat format = Optional.ofNullable(options.format)
+                .or(() -> FileFormat.fromFileName(name.replaceFirst("\\.gz$", "")))
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "The format of '" + name + "' is unknown; pass --format csv, json, jsonl, parquet or arrow"));
+        checkArgument(
+                name.equals("-") || (Files.isReadable(Path.of(name)) && !Files.isDirectory(Path.of(name))),
+                "Cannot read '%s': no such readable file",
+                name);
+        try {
+            Path path = prepareFile(session, name, format.isBinary() ? UTF_8 : options.encoding);
+            checkUncompressed(path);
+            SourceFile source = switch (format) {
+                case CSV -> new CsvFile(path, options);
+                case JSON, JSONL -> new JsonFile(session, path);
+                case PARQUET, ARROW -> new ColumnarFile(session, path, format);
+            };
+            Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            for (SourceColumn column : source.getColumns()) {
+                if (!names.add(column.name())) {
+                    throw new TableException("the column name '" + column.name()
+                            + "' occurs twice; names must differ in more than case");
+                }
+            }
+            return new InputFile(name, Files.size(path), source);
+        } catch (IOException | RuntimeException e) {
+            throw describeFailure(name, e);
+        }
+    }
+
+    /** Names the file in {@code error}, and removes DuckDB's advice about options that the command does not have. */
+    static TableException describeFailure(String name, Exception error) {
+        Throwable cause = Throwables.getRootCause(error);
+        String message = String.valueOf((error instanceof TableException ? error : cause).getMessage())
+                .replaceFirst("(?s)\\s*(Possible (fixes|[sS]olution)|\\n\\s*file = |\\nLINE \\d).*", "")
+                .replaceFirst("(Original Line: .{200}).+", "$1...")
+                .replaceFirst("Source: REDACTED [^;]*; ", "");
+        if (cause instanceof CharacterCodingException) {
+            message = "the text is not valid in the encoding that --encoding names";
+        } else if (message.contains("not RFC 4180")) {
+            message = "the file mixes LF and CRLF line endings, or has a quote that RFC 4180 does not allow";
+        } else if (message.contains("\"maximum_object_size\"")) {
+            message = "a JSON object exceeds the limit of 16 MiB";
+        } else if (message.contains("Malformed JSON in file")) {
+            // The path and the position are those of a JsonChunk.
+            message = message.replaceFirst(".* in line \\d+: ", "invalid JSON: ");
+        } else if (message.contains("Invalid unicode")) {
+            message += "\nPass --encoding, such as --encoding windows-1252";
+        }
+        // DuckDB appends the stack trace of a failed Arrow reader to its message.
+        return new TableException("Cannot import '" + name + "': " + message.replaceFirst("(?s)\n\tat .*", ""), error);
+    }
+
+    Optional<SourceColumn> findColumn(String columnName) {
+        return source.getColumns().stream()
+                .filter(column -> column.name().equalsIgnoreCase(columnName))
+                .findFirst();
+    }
+
+    private static void checkUncompressed(Path path) throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            if ((input.read() | (input.read() << Byte.SIZE)) == GZIPInputStream.GZIP_MAGIC) {
+                throw new TableException(
+                        "the input is gzip-compressed; decompress it, or pass a file name that ends in .gz");
+            }
+        }
+    }
+
+    /** Returns a regular, uncompressed file in UTF-8, because an import reads its input more than once. */
+    private static Path prepareFile(SqlSession session, String name, Charset encoding) throws IOException {
+        boolean isCompressed = name.endsWith(".gz");
+        if (!name.equals("-") && Files.isRegularFile(Path.of(name)) && !isCompressed && encoding.equals(UTF_8)) {
+            return Path.of(name).toRealPath();
+        }
+        Path copy = session.createTemporaryPath();
+        try (InputStream raw = name.equals("-") ? System.in : new FileInputStream(name);
+                InputStream input = isCompressed ? new GZIPInputStream(raw, 1 << 16) : raw) {
+            if (encoding.equals(UTF_8)) {
+                Files.copy(input, copy);
+            } else {
+                try (Writer writer = Files.newBufferedWriter(copy)) {
+                    new InputStreamReader(input, encoding.newDecoder()).transferTo(writer);
+                }
+            }
+        }
+        return copy;
+    }
+}

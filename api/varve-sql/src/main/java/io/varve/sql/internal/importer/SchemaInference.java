@@ -1,0 +1,116 @@
+package io.varve.sql.internal.importer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.varve.sql.internal.query.SqlSession;
+import io.varve.table.Column;
+import io.varve.table.ColumnType;
+import io.varve.table.TableException;
+import io.varve.table.TableSchema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Chooses the schema of a new table from its files. */
+final class SchemaInference {
+    private static final int SAMPLE_ROW_COUNT = 4096;
+
+    private final SqlSession session;
+    private final List<InputFile> files;
+    private final ImportOptions options;
+    private final List<String> names = new ArrayList<>();
+    private final Map<String, ColumnType> declaredTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    SchemaInference(SqlSession session, List<InputFile> files, ImportOptions options) {
+        this.session = session;
+        this.files = files;
+        this.options = options;
+        Map<String, Set<Optional<ColumnType>>> fileTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (InputFile file : files) {
+            for (SourceColumn column : file.source().getColumns()) {
+                if (!fileTypes.containsKey(column.name())) {
+                    names.add(column.name());
+                }
+                fileTypes
+                        .computeIfAbsent(column.name(), name -> new HashSet<>())
+                        .add(Optional.ofNullable(column.type()).filter(type -> !type.equals(ColumnType.NULL)));
+            }
+        }
+        fileTypes.forEach((name, types) -> {
+            if (types.size() == 1) {
+                types.iterator().next().ifPresent(type -> declaredTypes.put(name, type));
+            }
+        });
+        options.types.forEach((name, type) -> {
+            checkArgument(fileTypes.containsKey(name), "--type names the column '%s'; expected one of %s", name, names);
+            declaredTypes.put(name, session.parseType(type));
+        });
+        if (names.isEmpty()) {
+            throw new TableException("The files have no columns from which to create the table");
+        }
+    }
+
+    /** Without {@code readsAllRows} the result is a guess from the first rows, which the import verifies. */
+    TableSchema inferSchema(boolean readsAllRows) {
+        Map<String, ColumnProfile> profiles = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        List<String> undeclared =
+                names.stream().filter(name -> !declaredTypes.containsKey(name)).toList();
+        for (InputFile file : files) {
+            addProfiles(file, undeclared, readsAllRows ? "" : "LIMIT " + SAMPLE_ROW_COUNT, profiles);
+        }
+        if (!readsAllRows) {
+            List<String> unsampled = undeclared.stream()
+                    .filter(name -> !requireNonNull(profiles.get(name)).hasValues())
+                    .toList();
+            for (InputFile file : files) {
+                addProfiles(file, unsampled, "", profiles);
+            }
+        }
+        return new TableSchema(names.stream()
+                .map(name -> new Column(
+                        name,
+                        declaredTypes.containsKey(name)
+                                ? declaredTypes.get(name)
+                                : requireNonNull(profiles.get(name)).selectType()))
+                .toList());
+    }
+
+    private void addProfiles(
+            InputFile file, List<String> columnNames, String limit, Map<String, ColumnProfile> profiles) {
+        List<SourceColumn> columns = columnNames.stream()
+                .flatMap(name -> file.findColumn(name).stream())
+                .toList();
+        if (columns.isEmpty()) {
+            return;
+        }
+        // All values go through one classifier, because planning one for each column costs more than a small file does.
+        SourceColumn cell =
+                new SourceColumn("cell", "cell", null, "NULL", columns.get(0).hasDecimalComma(), 0, 0);
+        String query =
+                "SELECT column_index, %s FROM (SELECT column_index, %s FROM (SELECT unnest(range(%s)) AS column_index, unnest(%s) AS cell FROM (FROM %s %s))) GROUP BY 1"
+                        .formatted(
+                                ColumnProfile.AGGREGATES,
+                                ColumnProfile.formatValueProfile(cell, options.dateFormat),
+                                columns.size(),
+                                columns.stream().map(SourceColumn::formatText).toList(),
+                                file.source().openRelation(),
+                                limit);
+        columns.forEach(column -> profiles.putIfAbsent(column.name(), ColumnProfile.EMPTY));
+        try {
+            session.query(query, result -> {
+                while (result.next()) {
+                    SourceColumn column = columns.get(result.getInt("column_index"));
+                    profiles.merge(column.name(), ColumnProfile.fromAggregates(column, result), ColumnProfile::merge);
+                }
+                return true;
+            });
+        } catch (TableException e) {
+            throw InputFile.describeFailure(file.name(), e);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.varve.sql.internal.query;
+
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.AbstractIterator;
+import io.varve.client.Snapshot;
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a user's query on one version, and streams its result. */
+public final class QueryRunner {
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS.mappedFeature());
+    private static final Pattern NATIVE_TYPE =
+            Pattern.compile("BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\\(\\d+,\\d+\\)");
+
+    /** Receives a result. {@code rows} can be iterated once, during the call. */
+    public interface ResultConsumer {
+        void acceptResult(List<String> columns, Iterable<List<@Nullable Object>> rows) throws IOException;
+    }
+
+    private record ResultColumn(String name, String expression, boolean isJson) {}
+
+    private QueryRunner() {}
+
+    /** Values are numbers, booleans, strings or null. With {@code parsesNested}, nested ones are lists and maps. */
+    public static void runQuery(
+            SqlSession session, Snapshot snapshot, String sql, boolean parsesNested, ResultConsumer consumer) {
+        session.restrictAccess();
+        SnapshotViews.createViews(session, snapshot, new ParsedQuery(session, sql));
+        List<ResultColumn> columns = session.readMetadata(sql, metadata -> {
+            List<ResultColumn> described = new ArrayList<>();
+            for (int index = 1; index <= metadata.getColumnCount(); index++) {
+                String type = metadata.getColumnTypeName(index);
+                boolean isJson = parsesNested && SqlText.isNestedType(type);
+                String value = isJson && !type.equals("JSON") ? "to_json(#" + index + ")" : "#" + index;
+                described.add(new ResultColumn(
+                        metadata.getColumnLabel(index),
+                        NATIVE_TYPE.matcher(type).matches() ? value : value + "::VARCHAR",
+                        isJson));
+            }
+            return described;
+        });
+        String selectList = columns.stream().map(ResultColumn::expression).collect(Collectors.joining(", "));
+        session.query("SELECT " + selectList + " FROM query(" + SqlText.quoteString(sql) + ")", result -> {
+            consumer.acceptResult(
+                    columns.stream().map(ResultColumn::name).toList(), () -> iterateRows(result, columns));
+            return true;
+        });
+    }
+
+    private static Iterator<List<@Nullable Object>> iterateRows(ResultSet result, List<ResultColumn> columns) {
+        return new AbstractIterator<List<@Nullable Object>>() {
+            @Override
+            protected @Nullable List<@Nullable Object> computeNext() {
+                try {
+                    if (!result.next()) {
+                        return endOfData();
+                    }
+                    List<@Nullable Object> row = new ArrayList<>();
+                    for (ResultColumn column : columns) {
+                        Object value = result.getObject(row.size() + 1);
+                        row.add(
+                                column.isJson() && value instanceof String text
+                                        ? JSON.readValue(text, Object.class)
+                                        : value);
+                    }
+                    return row;
+                } catch (SQLException | IOException e) {
+                    throw new SqlSession.FetchException(e);
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,61 @@
+package io.varve.sql.internal.query;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.table.ColumnRange;
+import io.varve.table.RowBlock;
+import io.varve.table.TableException;
+import io.varve.table.TableSnapshot;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.arrow.vector.BitVector;
+
+/** Evaluates an SQL predicate on the rows of one block at a time. */
+public final class RowPredicate {
+    private final SqlSession session;
+    private final String matchQuery;
+    private final List<ColumnRange> ranges;
+    private volatile List<RowBlock> currentBlocks = List.of();
+
+    public RowPredicate(SqlSession session, TableSnapshot table, String predicate) {
+        this.session = session;
+        session.restrictAccess();
+        String name = SqlText.quoteName(table.getName());
+        // Without parentheses, a predicate cannot close those of matchQuery.
+        ParsedQuery query = new ParsedQuery(session, "SELECT 1 FROM " + name + " WHERE " + predicate);
+        if (query.hasNode("SUBQUERY")) {
+            throw new TableException("--where has a subquery; expected a condition on the columns of one row");
+        }
+        ranges = query.findRanges(table.getName(), table.getSchema());
+        matchQuery = "SELECT CASE WHEN (" + predicate + "\n) THEN true ELSE false END FROM " + name;
+        session.createView(table.getName(), table.getSchema(), () -> currentBlocks.iterator(), 0);
+        // Refuses aggregates, window functions and unknown columns, even if no block is read.
+        session.describeQuery("SELECT 1 FROM " + name + " WHERE (" + predicate + "\n)");
+    }
+
+    /** Returns ranges that contain every matching row. */
+    public List<ColumnRange> getRanges() {
+        return ranges;
+    }
+
+    /** Returns the indexes of the rows for which the predicate is true. */
+    public BitSet matchRows(RowBlock block) {
+        currentBlocks = List.of(block);
+        return session.queryBatches(matchQuery, batches -> {
+            BitSet matches = new BitSet();
+            int rowCount = 0;
+            while (batches.loadNextBatch()) {
+                BitVector values = (BitVector) batches.getVectorSchemaRoot().getVector(0);
+                for (int row = 0; row < values.getValueCount(); row++) {
+                    matches.set(rowCount++, values.get(row) == 1);
+                }
+            }
+            checkState(
+                    rowCount == block.getRowCount(),
+                    "The predicate gave %s values; expected %s",
+                    rowCount,
+                    block.getRowCount());
+            return matches;
+        });
+    }
+}

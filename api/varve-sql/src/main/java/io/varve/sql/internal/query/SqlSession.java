@@ -1,0 +1,251 @@
+package io.varve.sql.internal.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.sql.internal.TemporaryDirectory;
+import io.varve.table.Column;
+import io.varve.table.ColumnType;
+import io.varve.table.RowBlock;
+import io.varve.table.TableException;
+import io.varve.table.TableSchema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.DoubleConsumer;
+import org.apache.arrow.c.ArrowArrayStream;
+import org.apache.arrow.c.Data;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBResultSet;
+
+/** An in-memory DuckDB database with a private temporary directory. It never installs or loads an extension. */
+public final class SqlSession implements AutoCloseable {
+    private static final int BATCH_ROW_COUNT = 16_384;
+
+    private final BufferAllocator allocator = new RootAllocator();
+    private final ScanFunction scanFunction = new ScanFunction(allocator);
+    private final TemporaryDirectory directory;
+    private final DuckDBConnection connection;
+
+    private int nameCount;
+
+    /** Reads a query's result. */
+    public interface ResultReader<R, T> {
+        T readResult(R result) throws SQLException, IOException;
+    }
+
+    /** Carries a failure to fetch a row through an iterator. */
+    static final class FetchException extends RuntimeException {
+        FetchException(Exception cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
+    /** Opens a session in the background, because that takes as long as connecting to a cluster. */
+    public static CompletableFuture<SqlSession> openAsync() {
+        return CompletableFuture.supplyAsync(() -> {
+                    try {
+                        return new SqlSession();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .thenCombine(SqlLibraries.getCompletion(), (session, loaded) -> session);
+    }
+
+    private SqlSession() throws IOException {
+        directory = TemporaryDirectory.create(Path.of(System.getProperty("java.io.tmpdir")), "varve-sql");
+        Properties settings = new Properties();
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        settings.setProperty("allow_persistent_secrets", "false");
+        settings.setProperty("temp_directory", directory.resolvePath("spill").toString());
+        settings.setProperty("jdbc_stream_results", "true");
+        try {
+            connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
+            scanFunction.register(connection);
+        } catch (SQLException e) {
+            throw translateError(e);
+        }
+        execute("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'");
+    }
+
+    /** Irreversibly denies access to the network and to all files but {@code allowedFiles}. */
+    public void restrictAccess(Path... allowedFiles) {
+        execute("SET allowed_paths = "
+                + Arrays.stream(allowedFiles).map(SqlText::quoteString).toList()
+                + "; SET enable_external_access = false; SET lock_configuration = true");
+    }
+
+    /** Returns an unused path that is deleted with the session. */
+    public Path createTemporaryPath() {
+        return directory.resolvePath("file" + nameCount++);
+    }
+
+    public BufferAllocator getAllocator() {
+        return allocator;
+    }
+
+    /** Creates a view that iterates {@code blocks} anew for each scan. {@code rowEstimate} orders joins; zero is unknown. */
+    public void createView(String name, TableSchema schema, Iterable<RowBlock> blocks, long rowEstimate) {
+        execute("CREATE VIEW " + SqlText.quoteName(name) + " AS "
+                + scanFunction.addSource(schema, blocks, rowEstimate));
+    }
+
+    /** Returns the name of a relation that reads {@code reader} once, and then closes it. */
+    public String registerArrowReader(ArrowReader reader) {
+        ArrowArrayStream stream = ArrowArrayStream.allocateNew(allocator);
+        Data.exportArrayStream(allocator, reader, stream);
+        String name = "arrow" + nameCount++;
+        connection.registerArrowStream(name, stream);
+        return name;
+    }
+
+    /** Returns the canonical form of an SQL type name. */
+    public ColumnType parseType(String name) {
+        try {
+            return describeQuery("SELECT " + SqlText.formatTypedNull(name) + " AS value")
+                    .get(0)
+                    .type();
+        } catch (TableException e) {
+            throw new IllegalArgumentException(
+                    "'" + name + "' is not an SQL type such as BIGINT, DECIMAL(12,2), VARCHAR or DATE", e);
+        }
+    }
+
+    public void execute(String sql) {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        } catch (SQLException e) {
+            throw translateError(e);
+        }
+    }
+
+    public <T> T query(String sql, ResultReader<ResultSet, T> reader) {
+        try (PreparedStatement statement = connection.prepareStatement(sql);
+                ResultSet result = statement.executeQuery()) {
+            return reader.readResult(result);
+        } catch (SQLException | IOException | FetchException e) {
+            if (scanFunction.getFailure().isEmpty()
+                    && String.valueOf(e.getMessage()).contains("Invalid result set")) {
+                reproduceError(sql);
+            }
+            throw translateError(e);
+        }
+    }
+
+    /** Executes {@code sql}, and meanwhile passes its completed fraction to {@code progress}. An interrupt cancels it. */
+    public void executeWithProgress(String sql, DoubleConsumer progress) {
+        execute("SET enable_progress_bar = true; SET enable_progress_bar_print = false");
+        try (DuckDBPreparedStatement statement = (DuckDBPreparedStatement) connection.createStatement()) {
+            FutureTask<Boolean> execution = new FutureTask<>(() -> statement.execute(sql));
+            new Thread(execution, "varve-sql").start();
+            while (true) {
+                try {
+                    execution.get(100, TimeUnit.MILLISECONDS);
+                    return;
+                } catch (TimeoutException e) {
+                    progress.accept(Math.max(0, statement.getQueryProgress().getPercentage() / 100));
+                } catch (InterruptedException e) {
+                    statement.cancel();
+                    Thread.currentThread().interrupt();
+                    throw new IllegalStateException("The command was interrupted", e);
+                }
+            }
+        } catch (SQLException e) {
+            throw translateError(e);
+        } catch (ExecutionException e) {
+            throw translateError(requireNonNull(e.getCause()));
+        }
+    }
+
+    <T> T queryBatches(String sql, ResultReader<ArrowReader, T> reader) {
+        return query(sql, result -> {
+            try (ArrowReader batches = exportBatches(result, BATCH_ROW_COUNT)) {
+                return reader.readResult(batches);
+            }
+        });
+    }
+
+    /** Returns the result, which the caller closes and which must have {@code rowCount} rows. Thread-safe. */
+    public VectorSchemaRoot queryBatch(String sql, long rowCount) {
+        try (DuckDBConnection duplicate = connection.duplicate();
+                Statement statement = duplicate.createStatement();
+                ArrowReader batches = exportBatches(statement.executeQuery(sql), rowCount)) {
+            VectorSchemaRoot rows = batches.getVectorSchemaRoot();
+            if (!batches.loadNextBatch() || rows.getRowCount() != rowCount) {
+                throw new IOException("The result has %s rows; expected %s".formatted(rows.getRowCount(), rowCount));
+            }
+            return rows.slice(0);
+        } catch (SQLException | IOException e) {
+            reproduceError(sql);
+            throw translateError(e);
+        }
+    }
+
+    /** The driver discards the cause when a streaming result fails. A run without a result throws it. */
+    private synchronized void reproduceError(String sql) {
+        execute("EXPLAIN ANALYZE " + sql);
+    }
+
+    private ArrowReader exportBatches(ResultSet result, long batchRowCount) throws SQLException {
+        return (ArrowReader) ((DuckDBResultSet) result).arrowExportStream(allocator, batchRowCount);
+    }
+
+    /** Returns the columns of the result of {@code sql} without running it. */
+    public List<Column> describeQuery(String sql) {
+        return query("DESCRIBE " + sql, result -> {
+            List<Column> columns = new ArrayList<>();
+            while (result.next()) {
+                columns.add(new Column(result.getString(1), new ColumnType(result.getString(2))));
+            }
+            return columns;
+        });
+    }
+
+    /** The allocator stays open, because DuckDB's threads may release their last buffers after this returns. */
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw translateError(e);
+        } finally {
+            directory.close();
+        }
+    }
+
+    <T> T readMetadata(String sql, ResultReader<ResultSetMetaData, T> reader) {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            return reader.readResult(statement.getMetaData());
+        } catch (SQLException | IOException e) {
+            throw translateError(e);
+        }
+    }
+
+    private RuntimeException translateError(Throwable error) {
+        return scanFunction
+                .getFailure()
+                .orElseGet(() ->
+                        new TableException(String.valueOf(error.getMessage()).strip(), error));
+    }
+}

@@ -1,0 +1,87 @@
+package io.varve.cli.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.cli.command.ClusterOptions;
+import io.varve.cli.command.Plugins;
+import io.varve.cli.command.Subcommand;
+import io.varve.cli.output.Fields;
+import io.varve.client.VarveClient;
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStores;
+import java.io.IOException;
+import java.net.URI;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "fsck",
+        description =
+                "Checks every reference and checksum in the store. Exits with 1 if an object is missing or corrupt.")
+public final class FsckCommand extends Subcommand {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--store",
+            paramLabel = "URI",
+            description =
+                    "The object store, which is checked without any node. Default: the store that the cluster reports.")
+    private @Nullable URI storeUri;
+
+    @Override
+    protected void runCommand() throws IOException {
+        FsckReport report = checkStore(storeUri == null ? findStoreUri() : storeUri);
+        printResult(new Fields()
+                .add("object_count", report.objectCount())
+                .add("object_bytes", report.objectBytes())
+                .add("block_count", report.blockCount())
+                .add("missing_block_count", report.missingBlockCount())
+                .add("corrupt_block_count", report.corruptBlockCount())
+                .add("missing_object_count", report.missingObjectCount())
+                .add("corrupt_object_count", report.corruptObjectCount())
+                .add("orphan_object_count", report.orphanObjectCount())
+                .add("pending_upload_count", report.pendingUploadCount())
+                .add("garbage_object_count", report.garbageObjectCount())
+                .addRows(
+                        "findings",
+                        report.findings(),
+                        finding -> new Fields()
+                                .add("kind", finding.kind())
+                                .add("key", finding.key())
+                                .add("detail", finding.detail())));
+        checkState(
+                !report.isDamaged(),
+                "The store has %s missing and %s corrupt objects",
+                report.missingObjectCount(),
+                report.corruptObjectCount());
+    }
+
+    private URI findStoreUri() {
+        try (VarveClient client = cluster.openClient()) {
+            String uri = client.getClusterStatus().storeUri();
+            checkArgument(!uri.isEmpty(), "The cluster reports no store URI; pass --store");
+            Plugins.prepareStore(uri);
+            return URI.create(uri);
+        }
+    }
+
+    private static FsckReport checkStore(URI uri) {
+        try (SystemEnvironment environment = new SystemEnvironment(
+                        "varve-fsck", 1, Runtime.getRuntime().availableProcessors());
+                ObjectStore store = ObjectStores.open(uri)) {
+            return Fsck.checkStore(store, environment).join();
+        } catch (CompletionException e) {
+            throw new IllegalStateException(
+                    "The check did not complete: " + Futures.unwrapCause(e).getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.varve.cli.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.AbstractIterator;
+import io.varve.cli.command.ProgressBar;
+import java.io.BufferedInputStream;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Splits the files of {@code --add} into blocks, reading one block at a time. */
+final class FileBlocks extends AbstractIterator<byte[]> {
+    /** Fits the stored limit even if incompressible. A change would make re-runs of keyed commits differ in content. */
+    private static final int BLOCK_BYTES = 4_000_000;
+
+    private static final String STDIN = "-";
+
+    private final Deque<String> remainingFiles;
+    private final long totalBytes;
+    private @Nullable InputStream input;
+
+    /** Throws {@link IllegalArgumentException} if a file is missing, before anything is sent. */
+    FileBlocks(List<String> names) {
+        List<File> files = names.stream()
+                .filter(name -> !name.equals(STDIN))
+                .map(File::new)
+                .toList();
+        files.forEach(file -> checkArgument(
+                file.canRead() && !file.isDirectory(),
+                "Cannot read --add %s: %s",
+                file,
+                file.exists() ? "not a readable file" : "no such file"));
+        boolean hasKnownSize = files.size() == names.size() && files.stream().allMatch(File::isFile);
+        totalBytes = hasKnownSize ? files.stream().mapToLong(File::length).sum() : ProgressBar.UNKNOWN_TOTAL;
+        remainingFiles = new ArrayDeque<>(names);
+    }
+
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    @Override
+    protected byte @Nullable [] computeNext() {
+        while (!remainingFiles.isEmpty()) {
+            String file = remainingFiles.element();
+            try {
+                if (input == null) {
+                    input = new BufferedInputStream(file.equals(STDIN) ? System.in : new FileInputStream(file));
+                }
+                byte[] content = input.readNBytes(BLOCK_BYTES);
+                if (content.length > 0) {
+                    return content;
+                }
+                input.close();
+            } catch (IOException e) {
+                throw new IllegalArgumentException("Cannot read --add " + file + ": " + e.getMessage(), e);
+            }
+            input = null;
+            remainingFiles.remove();
+        }
+        return endOfData();
+    }
+}

@@ -1,0 +1,52 @@
+package io.varve.cli.command;
+
+import io.varve.client.VarveClient;
+import io.varve.node.options.CredentialOptions;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of commands that contact a cluster. */
+public final class ClusterOptions {
+    private static final String DEFAULT_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
+
+    @Option(
+            names = "--endpoints",
+            paramLabel = "HOST:PORT,...",
+            defaultValue = "${env:VARVE_ENDPOINTS:-" + DEFAULT_ENDPOINTS + "}",
+            description = "Nodes of the cluster. Default: VARVE_ENDPOINTS, or the cluster that 'varve up' starts.")
+    private String endpoints = DEFAULT_ENDPOINTS;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "Limit for each request, including its re-sends. Default: 30s.")
+    private Duration timeout = Duration.ofSeconds(30);
+
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    List<String> getCredentialArguments() {
+        return credentials.toArguments();
+    }
+
+    public String getEndpoints() {
+        return endpoints;
+    }
+
+    public Duration getTimeout() {
+        return timeout;
+    }
+
+    VarveClient.Builder newClientBuilder() {
+        return VarveClient.builder().timeout(timeout);
+    }
+
+    public VarveClient openClient() {
+        return newClientBuilder()
+                .endpoints(endpoints)
+                .credentials(credentials.getCredentials())
+                .build();
+    }
+}

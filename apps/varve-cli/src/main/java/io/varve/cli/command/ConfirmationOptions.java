@@ -1,0 +1,61 @@
+package io.varve.cli.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.cli.output.Fields;
+import io.varve.cli.output.TerminalText;
+import io.varve.client.ReleaseEstimate;
+import java.io.Console;
+import java.util.Optional;
+import java.util.function.Supplier;
+import picocli.CommandLine.Option;
+
+/** The options of commands that remove versions permanently. */
+public final class ConfirmationOptions {
+    @Option(names = "--dry-run", description = "Prints what would be removed, and changes nothing.")
+    private boolean isDryRun;
+
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Does not ask for confirmation.")
+    private boolean isConfirmed;
+
+    /** For a command whose arguments do not show how much it removes. */
+    public void requireConfirmation() {
+        checkArgument(
+                isDryRun || isConfirmed || findConsole().isPresent(),
+                "Confirmation requires a terminal; pass --yes, or --dry-run to see the effect");
+    }
+
+    /** Returns the estimate for a dry run. Otherwise runs {@code mutation}, after a prompt if there is a terminal. */
+    public Fields runConfirmed(String database, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
+        if (isDryRun) {
+            ReleaseEstimate estimate = estimator.get();
+            return new Fields()
+                    .add("dry_run", true)
+                    .add("horizon", estimate.horizon())
+                    .add("version_count", estimate.versionCount())
+                    .add("tagged_version_count", estimate.taggedVersionCount())
+                    .add("block_count", estimate.blockCount())
+                    .add("stored_bytes", estimate.storedBytes());
+        }
+        Optional<Console> console = findConsole();
+        if (!isConfirmed && console.isPresent()) {
+            ReleaseEstimate estimate = estimator.get();
+            String answer = console.get()
+                    .readLine(
+                            "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'? [y/N] ",
+                            estimate.versionCount(),
+                            estimate.blockCount(),
+                            estimate.storedBytes(),
+                            TerminalText.escapeLines(database));
+            checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
+        }
+        return mutation.get();
+    }
+
+    private static Optional<Console> findConsole() {
+        return Optional.ofNullable(System.console());
+    }
+}

@@ -1,0 +1,90 @@
+package io.varve.cli.command;
+
+import com.google.common.io.CountingOutputStream;
+import io.varve.cli.output.OutputFormat;
+import io.varve.cli.output.TerminalText;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of one run of a command, and the state that decides how a failure or a signal ends it. */
+public final class Invocation {
+    /** The root command, from which subcommands get their invocation. */
+    public interface Holder {
+        Invocation getInvocation();
+    }
+
+    private final CountingOutputStream stdout;
+    private final PrintWriter stderr;
+    private OutputFormat format = OutputFormat.TABLE;
+    private boolean isInterruptible;
+    private boolean isExiting;
+    private volatile @Nullable SentMutation sentMutation;
+
+    public Invocation(OutputStream stdout, OutputStream stderr) {
+        this.stdout = new CountingOutputStream(stdout);
+        this.stderr = new PrintWriter(stderr, true, StandardCharsets.UTF_8);
+    }
+
+    /** Prints progress or a diagnostic to stderr. */
+    public void printMessage(String message) {
+        stderr.println(TerminalText.escapeLines(message));
+    }
+
+    /** From now on, SIGINT and SIGTERM interrupt the command, which then cleans up and selects the exit code. */
+    public synchronized void enableInterrupts() {
+        if (isExiting) {
+            throw new CancellationException("The process is exiting because of a signal");
+        }
+        isInterruptible = true;
+    }
+
+    /** Returns whether the command takes interrupts. If not, it can no longer send a mutation. */
+    synchronized boolean recordSignal() {
+        isExiting = !isInterruptible;
+        return isInterruptible;
+    }
+
+    /** Must precede the first send. Any later failure without proof of no effect is an uncertain outcome (P3). */
+    public void recordMutation(SentMutation mutation) {
+        sentMutation = mutation;
+        enableInterrupts();
+    }
+
+    /** Records that no sent mutation has an unknown outcome any longer. */
+    public void clearMutation() {
+        sentMutation = null;
+    }
+
+    @Nullable
+    SentMutation getSentMutation() {
+        return sentMutation;
+    }
+
+    /** Returns the exit code of a failure that has no classification. */
+    int getFailureExitCode() {
+        return sentMutation == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
+    }
+
+    public OutputFormat getFormat() {
+        return format;
+    }
+
+    void setFormat(OutputFormat format) {
+        this.format = format;
+    }
+
+    public OutputStream getStdout() {
+        return stdout;
+    }
+
+    boolean hasOutput() {
+        return stdout.getCount() > 0;
+    }
+
+    public PrintWriter getStderr() {
+        return stderr;
+    }
+}

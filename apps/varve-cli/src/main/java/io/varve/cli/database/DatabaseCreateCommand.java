@@ -1,0 +1,18 @@
+package io.varve.cli.database;
+
+import io.varve.cli.command.MutationCommand;
+import io.varve.cli.output.Fields;
+import io.varve.client.VarveClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "create", description = "Creates an empty database. A new name starts at version 0.")
+final class DatabaseCreateCommand extends MutationCommand {
+    @Parameters(paramLabel = "NAME", description = "The database.")
+    private String name = "";
+
+    @Override
+    protected Fields runMutation(VarveClient client) {
+        return describeCommit(client.createDatabase(name, beginMutation(client, name, null)));
+    }
+}

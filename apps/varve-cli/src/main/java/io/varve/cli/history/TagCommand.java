@@ -1,0 +1,76 @@
+package io.varve.cli.history;
+
+import io.varve.cli.command.MutationCommand;
+import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.SnapshotOptions;
+import io.varve.cli.output.Fields;
+import io.varve.client.Database;
+import io.varve.client.TagInfo;
+import io.varve.client.VarveClient;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "tag",
+        description = "Creates, lists and deletes tags. A tagged version does not expire.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {TagCommand.CreateCommand.class, TagCommand.ListCommand.class, TagCommand.DeleteCommand.class})
+public final class TagCommand {
+    private static Fields describeTag(TagInfo tag) {
+        return new Fields()
+                .add("name", tag.name())
+                .add("version", tag.version())
+                .add("create_time", tag.createTime());
+    }
+
+    @Command(name = "create", description = "Names a version.")
+    static final class CreateCommand extends MutationCommand {
+        @Parameters(index = "0", paramLabel = "DB", description = "The database.")
+        private String databaseName = "";
+
+        @Parameters(index = "1", paramLabel = "NAME", description = "The new tag.")
+        private String name = "";
+
+        @Mixin
+        private SnapshotOptions snapshotOptions = new SnapshotOptions();
+
+        @Override
+        protected Fields runMutation(VarveClient client) {
+            Database database = client.getDatabase(databaseName);
+            long version =
+                    readBeforeMutation(client, databaseName, null, () -> snapshotOptions.resolveVersion(database));
+            return describeTag(database.createTag(name, version, beginMutation(client, databaseName, null)));
+        }
+    }
+
+    @Command(name = "list", description = "Lists the tags of a database.")
+    static final class ListCommand extends ReadCommand {
+        @Parameters(paramLabel = "DB", description = "The database.")
+        private String databaseName = "";
+
+        @Override
+        protected void runRead(VarveClient client) throws IOException {
+            printResult(new Fields()
+                    .addRows("tags", client.getDatabase(databaseName).listTags(), TagCommand::describeTag));
+        }
+    }
+
+    @Command(
+            name = "delete",
+            description = "Deletes a tag. A version below the expiry horizon expires with its last tag.")
+    static final class DeleteCommand extends MutationCommand {
+        @Parameters(index = "0", paramLabel = "DB", description = "The database.")
+        private String databaseName = "";
+
+        @Parameters(index = "1", paramLabel = "NAME", description = "The tag.")
+        private String name = "";
+
+        @Override
+        protected Fields runMutation(VarveClient client) {
+            long version = client.getDatabase(databaseName).deleteTag(name, beginMutation(client, databaseName, null));
+            return new Fields().add("name", name).add("version", version);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.varve.cli.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.cli.command.ReadCommand;
+import io.varve.cli.command.SnapshotOptions;
+import io.varve.cli.output.Fields;
+import io.varve.cli.output.OutputFormat;
+import io.varve.client.Snapshot;
+import io.varve.client.VarveClient;
+import io.varve.sql.internal.query.QueryRunner;
+import io.varve.sql.internal.query.SqlSession;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "sql", description = "Runs a read-only SQL query on the tables of one version.")
+public final class SqlCommand extends ReadCommand {
+    @Parameters(index = "0", paramLabel = "DB", description = "The database.")
+    private String database = "";
+
+    @Parameters(
+            index = "1",
+            paramLabel = "QUERY",
+            description = "A query in DuckDB's dialect, or '-' to read it from stdin.")
+    private String query = "";
+
+    @Mixin
+    private SnapshotOptions snapshotOptions = new SnapshotOptions();
+
+    @Override
+    protected void runRead(VarveClient client) throws IOException {
+        CompletableFuture<SqlSession> pendingSession = SqlSession.openAsync();
+        String sql = query.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : query;
+        Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
+        boolean isJson = getInvocation().getFormat() == OutputFormat.JSON;
+        try (SqlSession session = pendingSession.join()) {
+            QueryRunner.runQuery(session, snapshot, sql, isJson, (columns, rows) -> {
+                Fields result = isJson
+                        ? new Fields().add("version", snapshot.getVersion()).add("columns", columns)
+                        : new Fields();
+                printResult(result.addGrid("rows", columns, rows));
+            });
+        }
+    }
+}

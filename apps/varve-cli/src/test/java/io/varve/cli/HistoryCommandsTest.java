@@ -1,0 +1,183 @@
+package io.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.varve.client.Database;
+import io.varve.client.NotFoundException;
+import io.varve.client.Transaction;
+import io.varve.client.VarveClient;
+import io.varve.client.VersionConflictException;
+import io.varve.client.VersionExpiredException;
+import io.varve.localcluster.ClusterConfig;
+import io.varve.localcluster.LocalCluster;
+import io.varve.simulator.LatencyProfile;
+import io.varve.storage.ObjectStore;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryCommandsTest {
+    private static LocalCluster cluster;
+    private static VarveClient client;
+
+    private String name;
+    private Database database;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(
+                new ClusterConfig(directory).nodeCount(2).shardCount(1).profile(LatencyProfile.EXPRESS));
+        client = VarveClient.connect(cluster.getEndpoints());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void commitThreeVersions(TestInfo test) {
+        name = test.getDisplayName();
+        client.createDatabase(name);
+        database = client.getDatabase(name);
+        for (String content : List.of("one", "two", "three")) {
+            database.newCommit()
+                    .truncateTable("events")
+                    .addBlock("events", content.getBytes(StandardCharsets.UTF_8))
+                    .commit();
+        }
+    }
+
+    @Test
+    void restoresTaggedVersionExactlyOnce() {
+        runJson("tag", "create", name, "good", "--at-version", 1).assertExitCode(0);
+        assertError(runJson("tag", "create", name, "good"), "tag_exists");
+        assertError(runJson("blocks", name, "events", "--tag", "bad"), "tag_not_found");
+        assertThat(runJson("tag", "list", name).parseJson(0).findValuesAsText("name"))
+                .containsExactly("good");
+        database.newCommit().addBlock("extra", new byte[1]).commit();
+        assertThat(runJson("diff", name, 3).parseJson(0).findValuesAsText("table"))
+                .containsExactly("extra");
+
+        runJson("restore", name).assertExitCode(2);
+        runJson("restore", name, "--tag", "good", "--expected-version", 3).assertExitCode(3);
+        for (boolean isReplay : List.of(false, true)) {
+            JsonNode restore = runJson("restore", name, "--tag", "good", "--idempotency-key", "undo")
+                    .parseJson(0);
+            assertThat(restore.get("version").asLong()).isEqualTo(5);
+            assertThat(restore.get("replayed").asBoolean()).isEqualTo(isReplay);
+        }
+        runJson("restore", name, "--at-version", 2, "--idempotency-key", "undo").assertExitCode(5);
+
+        assertThat(database.getSnapshot().readBlock("events", 1)).asString().isEqualTo("one");
+        assertThat(runJson("diff", name, "good").parseJson(0).get("tables")).isEmpty();
+        assertThat(runJson("diff", name, 4, 5).parseJson(0).findValuesAsText("change"))
+                .containsExactly("changed", "dropped");
+        assertThat(runJson("diff", name, 4, 5, "--table", "events").parseJson(0).get("blocks"))
+                .map(block -> block.get("change").asText() + block.get("id"))
+                .containsExactly("added1", "removed3");
+        assertThatThrownBy(database.newCommit().expectTablesUnchanged(4, "events")::commit)
+                .isInstanceOf(VersionConflictException.class);
+        assertThatThrownBy(database.newCommit().removeBlock("events", 3)::commit)
+                .isInstanceOf(NotFoundException.class);
+
+        runJson("tag", "delete", name, "good").assertExitCode(0);
+        runJson("restore", name, "--tag", "good", "--idempotency-key", "undo").assertExitCode(4);
+    }
+
+    @Test
+    void expiryKeepsTaggedVersionsAndTransactionBases() {
+        database.createTag("good", 1);
+        try (Transaction transaction = database.beginTransaction()) {
+            database.newCommit().truncateTable("events").commit();
+            JsonNode estimate =
+                    runJson("expire", name, "--keep-versions", 1, "--dry-run").parseJson(0);
+            assertThat(estimate.get("version_count").asLong()).isEqualTo(2);
+            assertThat(estimate.get("block_count").asLong()).isEqualTo(1);
+            runJson("expire", name, "--keep-versions", 1).assertExitCode(2);
+            assertThat(runJson("expire", name, "--older-than", "1h", "--yes")
+                            .parseJson(0)
+                            .get("horizon")
+                            .asLong())
+                    .isZero();
+            assertThat(listVersions()).containsExactly("4", "3", "2", "1", "0");
+
+            JsonNode expiry =
+                    runJson("expire", name, "--keep-versions", 1, "--yes").parseJson(0);
+            assertThat(expiry.get("horizon").asLong()).isEqualTo(transaction.getBaseVersion());
+        }
+
+        assertThat(listVersions()).containsExactly("4", "3", "1");
+        assertError(runJson("blocks", name, "events", "--at-version", 2), "version_expired");
+        assertError(runJson("watch", name, "--after-version", 1), "version_expired");
+        assertThat(runJson("watch", name, "--after-version", 2, "--limit", 1)
+                        .parseJson(0)
+                        .get("version")
+                        .asLong())
+                .isEqualTo(3);
+        runJson("tag", "delete", name, "good").assertExitCode(0);
+        assertThatThrownBy(() -> database.getSnapshot(1)).isInstanceOf(VersionExpiredException.class);
+    }
+
+    @Test
+    void dropNeedsNoConfirmationWithoutTerminal() {
+        runJson("db", "drop", name).assertExitCode(0);
+        assertError(runJson("history", name), "database_not_found");
+    }
+
+    @Test
+    void dropOfDatabaseInUseRequiresForce() {
+        assertThat(runJson("db", "drop", name, "--dry-run")
+                        .parseJson(0)
+                        .get("block_count")
+                        .asLong())
+                .isEqualTo(3);
+        try (Transaction transaction = database.beginTransaction()) {
+            assertError(runJson("db", "drop", name, "--yes"), "database_in_use");
+            transaction.renew();
+            runJson("db", "drop", name, "--yes", "--force").assertExitCode(0);
+        }
+        assertError(runJson("history", name), "database_not_found");
+    }
+
+    @Test
+    void fsckFindsTheStoreAndReportsMissingStagedBlock() {
+        try (Transaction transaction = database.beginTransaction();
+                ObjectStore store = cluster.openStore()) {
+            transaction.stageBlock("events", new byte[100]);
+            transaction.createSavepoint();
+            assertThat(runJson("fsck").parseJson(0).get("findings")).isEmpty();
+
+            store.delete(List.of(store.list("shards/0/data/", null)
+                            .join()
+                            .entries()
+                            .get(0)
+                            .key()))
+                    .join();
+
+            assertThat(runJson("fsck").parseJson(1).get("missing_block_count").asLong())
+                    .isEqualTo(1);
+        }
+    }
+
+    private List<String> listVersions() {
+        return runJson("history", name).parseJson(0).findValuesAsText("version");
+    }
+
+    private static void assertError(CommandResult result, String expectedCode) {
+        assertThat(result.parseJson(1).get("error").asText()).isEqualTo(expectedCode);
+    }
+
+    private static CommandResult runJson(Object... arguments) {
+        return CommandResult.runCommand(List.of("--endpoints", cluster.getEndpoints(), "--output", "json"), arguments);
+    }
+}

@@ -1,0 +1,188 @@
+package io.varve.node;
+
+import io.varve.engine.log.WritePolicy;
+import io.varve.engine.shard.EngineOptions;
+import io.varve.node.options.DurationConverter;
+import io.varve.server.NodeAddresses;
+import io.varve.server.NodeOptions;
+import io.varve.server.NodeServer;
+import io.varve.server.Startup;
+import io.varve.server.logging.JsonLogLayout;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStores;
+import io.varve.storage.PartitionedObjectStore;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The command {@code varve node}. */
+@Command(
+        name = "node",
+        description = "Runs one node. On SIGTERM it hands over its shards and exits.",
+        sortOptions = false,
+        preprocessor = NodeConfiguration.class)
+public final class NodeCommand implements Callable<Integer> {
+    /** Starts the only line on standard output. The advertised address follows. */
+    public static final String READY_PREFIX = "Node listening on ";
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Option(
+            names = NodeConfiguration.FILE_OPTION,
+            paramLabel = "FILE",
+            description =
+                    "A properties file with values for the options below. Variables such as VARVE_NODE_STORE override it.")
+    @Nullable
+    Path configurationFile;
+
+    @Option(
+            names = "--store",
+            required = true,
+            paramLabel = "URI",
+            description = "The object store: s3://BUCKET/PREFIX or file:///DIRECTORY.")
+    private String storeUri = "";
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "The address to bind. Port 0 selects a free port. Default: ${DEFAULT-VALUE}.")
+    private String listen = "127.0.0.1:7400";
+
+    @Option(
+            names = "--http-listen",
+            paramLabel = "HOST:PORT",
+            description = "The address to bind for HTTP. Default: the host of --listen and its port plus 1000.")
+    private @Nullable String httpListen;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "The address that clients and other nodes use. Default: the bound address.")
+    private @Nullable String advertise;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "The shard count. Default: the store's count, or 32 for a new store.")
+    private @Nullable Integer shardCount;
+
+    @Option(
+            names = "--ledger-retention",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "How long a re-sent request gets its original result. Default: 7d.")
+    private Duration ledgerRetention = EngineOptions.DEFAULT.ledgerRetention();
+
+    @Option(
+            names = "--checkpoint-interval",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "The time between checkpoints of a busy shard. Default: 5s.")
+    private Duration checkpointInterval = EngineOptions.DEFAULT.checkpointInterval();
+
+    @Option(
+            names = "--sweep-interval",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "The time between rounds of reclamation. Default: 15s.")
+    private Duration sweepInterval = EngineOptions.DEFAULT.sweepInterval();
+
+    @Option(
+            names = "--write-policy",
+            paramLabel = "POLICY",
+            description =
+                    "HEDGED for the lowest latency, or PIPELINED or SERIAL for fewer store writes. Default: HEDGED.")
+    private WritePolicy writePolicy = EngineOptions.DEFAULT.writePolicy();
+
+    @Option(
+            names = "--inline-commit-bytes",
+            paramLabel = "BYTES",
+            description = "Larger commits upload their blocks before the log write. Default: 1048576.")
+    private int inlineCommitBytes = EngineOptions.DEFAULT.inlineCommitBytes();
+
+    @Option(
+            names = "--failure-timeout",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "How long a leader may leave a probe unanswered before a takeover. Default: 400ms.")
+    private Duration failureTimeout = NodeOptions.DEFAULT.failureTimeout();
+
+    @Option(
+            names = "--log-format",
+            paramLabel = "FORMAT",
+            description = "text, or json for one object on each line. Default: ${DEFAULT-VALUE}.")
+    private String logFormat = "text";
+
+    @Mixin
+    private SecurityOptions security = new SecurityOptions();
+
+    public static void main(String[] arguments) {
+        CommandLine commandLine = new CommandLine(new NodeCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((error, command, parseResult) -> {
+                    command.getErr()
+                            .println("Error: " + Objects.requireNonNullElse(error.getMessage(), error.toString()));
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+        System.exit(commandLine.execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+        switch (logFormat) {
+            case "text" -> {}
+            case "json" -> JsonLogLayout.installLayout();
+            default ->
+                throw new ParameterException(commandLine, "--log-format is '" + logFormat + "'; expected text or json");
+        }
+        CountDownLatch stopped = new CountDownLatch(1);
+        try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
+            Startup.awaitResult(PartitionedObjectStore.checkNotPartition(store));
+            NodeServer server = NodeServer.start(
+                    store,
+                    NodeAddresses.resolve(listen, httpListen, advertise),
+                    security.buildConfig(),
+                    buildOptions());
+            Runnable shutdown = () -> {
+                server.close();
+                stopped.countDown();
+            };
+            Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "varve-shutdown"));
+            if (store instanceof PartitionedObjectStore partitioned) {
+                Startup.awaitResult(partitioned.markPartitions());
+            }
+            commandLine.getOut().println(READY_PREFIX + server.getAddress());
+            commandLine.getOut().flush();
+            stopped.await();
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(commandLine, e.getMessage(), e);
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private NodeOptions buildOptions() {
+        NodeOptions.Builder options = NodeOptions.builder()
+                .storeUri(storeUri)
+                .failureTimeout(failureTimeout)
+                .engineOptions(EngineOptions.DEFAULT
+                        .withLedgerRetention(ledgerRetention)
+                        .withWritePolicy(writePolicy)
+                        .withInlineCommitBytes(inlineCommitBytes)
+                        .withCheckpointInterval(checkpointInterval)
+                        .withSweepInterval(sweepInterval));
+        return (shardCount == null ? options : options.shardCount(shardCount)).build();
+    }
+}

@@ -1,0 +1,122 @@
+package io.varve.engine.block;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.ObjectEntry;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.ShardCounter;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.UploadedObject;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** Records which objects hold referenced blocks. An object without an entry may be reclaimed (R14). */
+public final class BlockRegistry {
+    static final StateFamily<ObjectEntry> OBJECTS = new StateFamily<>(Family.OBJECTS, ObjectEntry.parser());
+
+    private BlockRegistry() {}
+
+    /** Takes over the inline or uploaded blocks of {@code request}, and returns their locations in order. */
+    public static Iterator<BlockLocation> registerBlocks(Decision decision, Request request) {
+        List<BlockLocation> locations = new ArrayList<>();
+        if (request.getInternal().getUploadsCount() > 0) {
+            request.getInternal().getUploadsList().forEach(upload -> registerUpload(decision, upload, List.of()));
+            return locateBlocksFrom(request.getInternal().getUploadsList(), 0);
+        }
+        for (TableChange change : Requests.getChanges(request)) {
+            for (NewBlock block : change.getAddedBlocksList()) {
+                locations.add(decision.addInlineBlock(block.getData()));
+            }
+        }
+        return locations.iterator();
+    }
+
+    /** Registers the segment {@code name}. {@code checksumSum} is the sum of the CRC-32C values of its blocks. */
+    public static void registerSegment(WriteBatch batch, String name, List<Integer> blockSizes, int checksumSum) {
+        OBJECTS.put(
+                batch,
+                Keys.encode(name),
+                ObjectEntry.newBuilder()
+                        .addAllBlockSizes(blockSizes)
+                        .setChecksumSum(checksumSum)
+                        .build());
+    }
+
+    /** Returns the number of referenced blocks in a value of {@link Family#OBJECTS}. */
+    public static int countBlocks(ByteString value) {
+        ObjectEntry entry = OBJECTS.parseValue(value);
+        return entry.getBlockSizesCount() - entry.getReleasedIndexesCount();
+    }
+
+    public static boolean isRegistered(IndexView view, String name) {
+        return view.get(Family.OBJECTS, Keys.encode(name)) != null;
+    }
+
+    /** Removes the last reference to the object {@code name}, and queues its deletion. */
+    public static void releaseObject(Decision decision, String name) {
+        decision.getBatch().delete(Family.OBJECTS, Keys.encode(name));
+        SweepSchedule.addSingleSweep(decision, name.substring(0, name.lastIndexOf('/') + 1));
+    }
+
+    static void registerUpload(Decision decision, UploadedObject upload, List<ByteString> relocationKeys) {
+        long horizon = ShardCounter.UPLOAD_HORIZON.get(decision.getView());
+        if (upload.getGeneration() < horizon) {
+            throw new FailureException(
+                    FailureCode.UPLOAD_REQUIRED,
+                    "Upload generation " + upload.getGeneration() + " is below the horizon " + horizon);
+        }
+        ObjectEntry entry = ObjectEntry.newBuilder()
+                .addAllBlockSizes(upload.getBlockSizesList())
+                .setChecksumSum(upload.getBlockChecksumsList().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum())
+                .addAllRelocationKeys(relocationKeys)
+                .build();
+        OBJECTS.put(decision.getBatch(), Keys.encode(upload.getObject()), entry);
+    }
+
+    /** Returns the locations of the blocks that {@code uploads} hold, lazily and without the first {@code skipCount}. */
+    public static Iterator<BlockLocation> locateBlocksFrom(List<UploadedObject> uploads, int skipCount) {
+        int uploadIndex = 0;
+        int blockIndex = skipCount;
+        while (uploadIndex < uploads.size()
+                && blockIndex >= uploads.get(uploadIndex).getBlockSizesCount()) {
+            blockIndex -= uploads.get(uploadIndex++).getBlockSizesCount();
+        }
+        Iterator<BlockLocation> locations = Iterators.concat(Iterators.transform(
+                uploads.listIterator(uploadIndex),
+                upload -> locateBlocks(List.of(upload)).iterator()));
+        Iterators.advance(locations, blockIndex);
+        return locations;
+    }
+
+    /** Returns the locations of the blocks that {@code uploads} hold, in order. */
+    public static List<BlockLocation> locateBlocks(List<UploadedObject> uploads) {
+        List<BlockLocation> locations = new ArrayList<>();
+        for (UploadedObject upload : uploads) {
+            long offset = 0;
+            for (int index = 0; index < upload.getBlockSizesCount(); index++) {
+                locations.add(BlockLocation.newBuilder()
+                        .setObject(upload.getObject())
+                        .setOffset(offset)
+                        .setSize(upload.getBlockSizes(index))
+                        .setChecksum(upload.getBlockChecksums(index))
+                        .build());
+                offset += upload.getBlockSizes(index);
+            }
+        }
+        return locations;
+    }
+}

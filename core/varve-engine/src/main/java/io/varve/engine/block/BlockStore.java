@@ -1,0 +1,149 @@
+package io.varve.engine.block;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.SlotCopies;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.Limits;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.UploadedObject;
+import io.varve.storage.ByteRange;
+import io.varve.storage.StorageException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Uploads and reads block bytes. Any node may do both for any shard. Thread-safe. */
+public final class BlockStore {
+    private static final long UPLOAD_TIMEOUT_SECONDS = 20;
+
+    /** Releasing or checking one block reads the index entry of its object, which lists all of them. */
+    private static final int MAX_BLOCKS_PER_OBJECT = 1000;
+
+    private final StoreClient store;
+    private final RangeCoalescer coalescer;
+
+    public BlockStore(StoreClient store) {
+        this.store = store;
+        this.coalescer = new RangeCoalescer(store.getEventLoop(), this::readRange);
+    }
+
+    /**
+     * Uploads the blocks of {@code request} under new keys, and returns the request that registers them. Until a leader
+     * does so, the objects mean nothing.
+     */
+    public CompletableFuture<Request> uploadBlocks(int shard, long generation, Request request) {
+        // The caller can be a shard's event loop, which copying 100,000 block descriptors would hold up.
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(
+                        body -> startUploads(shard, generation, body),
+                        store.getEnvironment().getBackgroundExecutor());
+    }
+
+    private CompletableFuture<Request> startUploads(int shard, long generation, Request request) {
+        List<ByteString> blocks = new ArrayList<>();
+        Request.Builder stripped = Requests.mapBlocks(request, block -> {
+            blocks.add(block.getData());
+            return block.toBuilder().clearData().build();
+        });
+        List<CompletableFuture<UploadedObject>> uploads = groupBlocks(blocks).stream()
+                .map(group -> uploadObject(shard, generation, group, Priority.FOREGROUND))
+                .toList();
+        return Futures.collectResults(uploads)
+                .thenApply(objects -> stripped.setInternal(
+                                request.getInternal().toBuilder().addAllUploads(objects))
+                        .build());
+    }
+
+    /** Reads and verifies the stored bytes of a block. */
+    public CompletableFuture<ByteString> readBlock(int shard, BlockLocation location) {
+        return coalescer.readBlock(ShardLayout.getShardPrefix(shard) + location.getObject(), location);
+    }
+
+    private CompletableFuture<List<ByteString>> readRange(String key, List<BlockLocation> locations) {
+        long offset = locations.get(0).getOffset();
+        long endOffset = RangeCoalescer.getEndOffset(locations.get(locations.size() - 1));
+        ByteRange range = new ByteRange.Slice(offset, (int) (endOffset - offset));
+        return SlotCopies.readRange(
+                store, key, range, Priority.FOREGROUND, (copyKey, bytes) -> splitRange(copyKey, bytes, locations));
+    }
+
+    private static List<ByteString> splitRange(String key, ByteBuffer range, List<BlockLocation> locations) {
+        List<ByteString> blocks = new ArrayList<>();
+        for (BlockLocation location : locations) {
+            int start = (int) Math.min(
+                    range.remaining(), location.getOffset() - locations.get(0).getOffset());
+            ByteBuffer bytes =
+                    range.slice(range.position() + start, Math.min(location.getSize(), range.remaining() - start));
+            ByteString block = ObjectFormat.verifyRange(key, bytes, location.getSize(), location.getChecksum());
+            // A cached slice would retain the whole range.
+            blocks.add(locations.size() == 1 ? block : ByteString.copyFrom(bytes));
+        }
+        return blocks;
+    }
+
+    /** Small blocks share an object to save store writes. Large ones upload in parallel. */
+    private static List<List<ByteString>> groupBlocks(List<ByteString> blocks) {
+        List<List<ByteString>> groups = new ArrayList<>();
+        int groupBytes = 0;
+        for (ByteString block : blocks) {
+            if (groups.isEmpty()
+                    || groupBytes + block.size() > Limits.MAX_STORED_BLOCK_BYTES
+                    || groups.get(groups.size() - 1).size() == MAX_BLOCKS_PER_OBJECT) {
+                groups.add(new ArrayList<>());
+                groupBytes = 0;
+            }
+            groups.get(groups.size() - 1).add(block);
+            groupBytes += block.size();
+        }
+        return groups;
+    }
+
+    /** Uploads {@code blocks} as one object under a new key. */
+    public CompletableFuture<UploadedObject> uploadObject(
+            int shard, long generation, List<ByteString> blocks, Priority priority) {
+        return CompletableFuture.completedFuture(blocks)
+                .thenComposeAsync(
+                        body -> writeObject(shard, generation, body, priority),
+                        store.getEnvironment().getBackgroundExecutor());
+    }
+
+    private CompletableFuture<UploadedObject> writeObject(
+            int shard, long generation, List<ByteString> blocks, Priority priority) {
+        byte[] randomBytes = new byte[16];
+        store.getEnvironment().getRandom().nextBytes(randomBytes);
+        String name = ShardLayout.getDataDirectory(generation) + HexFormat.of().formatHex(randomBytes);
+        UploadedObject.Builder uploaded =
+                UploadedObject.newBuilder().setGeneration(generation).setObject(name);
+        for (ByteString block : blocks) {
+            uploaded.addBlockSizes(block.size()).addBlockChecksums(ObjectFormat.computeChecksum(block));
+        }
+        String key = ShardLayout.getShardPrefix(shard) + name;
+        ByteBuffer object = store.getFormat().encodeObject(key, ObjectType.DATA, blocks, ByteString.EMPTY);
+        CompletableFuture<Optional<String>> write = store.createObject(key, object, priority);
+        Cancellable timeout = store.getEventLoop()
+                .schedule(
+                        TimeUnit.SECONDS.toNanos(UPLOAD_TIMEOUT_SECONDS),
+                        () -> write.completeExceptionally(new StorageException(
+                                "Upload of '" + key + "' was not confirmed in " + UPLOAD_TIMEOUT_SECONDS + " s",
+                                null)));
+        return write.thenApply(token -> {
+            timeout.cancel();
+            if (token.isEmpty()) {
+                throw new StorageException("Upload of '" + key + "' found other content under its key", null);
+            }
+            return uploaded.build();
+        });
+    }
+}

@@ -1,0 +1,166 @@
+package io.varve.engine.catalog;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.Relocations;
+import io.varve.engine.format.TableDefinition;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.Query;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.BlockPage;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.ReadBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the blocks of a table at a version: those added by it and not removed by it. */
+public final class Blocks {
+    static final StateFamily<LocatedBlock> LIVE_BLOCKS = new StateFamily<>(Family.BLOCKS, LocatedBlock.parser());
+
+    private Blocks() {}
+
+    public static Response listBlocks(Query query, Request request) {
+        ListBlocks list = request.getListBlocks();
+        IndexView view = query.getView();
+        byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), list.getTable());
+        long requestedId = Math.max(list.getAfterBlockId(), list.getAfterBlockId() + 1);
+        OpenTable table = openTable(
+                query,
+                request.getDatabase(),
+                list.getTable(),
+                list.getVersion(),
+                lineage -> new BlockCursor(view, tableKey, requestedId, lineage).nextBlock());
+        TableDefinition definition = table.definition();
+        BlockCursor cursor =
+                new BlockCursor(view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), table.lineage());
+        BlockPage.Builder page = BlockPage.newBuilder().setTable(Tables.describeTable(list.getTable(), definition));
+        PageBudget budget = new PageBudget(list.getLimit());
+        for (LocatedBlock block = cursor.nextBlock();
+                block != null && budget.tryAdd(block.getBlock());
+                block = cursor.nextBlock()) {
+            page.addBlocks(block.getBlock());
+        }
+        return Response.newBuilder()
+                .setBlockPage(page.setHasMore(budget.isExceeded()))
+                .build();
+    }
+
+    public static Response locateBlock(Query query, Request request) {
+        ReadBlock read = request.getReadBlock();
+        IndexView view = query.getView();
+        byte[] key = Keys.append(Tables.encodeTableKey(request.getDatabase(), read.getTable()), read.getBlockId());
+        OpenTable table = openTable(
+                query, request.getDatabase(), read.getTable(), read.getVersion(), lineage -> findBlock(view, key));
+        LocatedBlock block = findBlock(view, key);
+        if (block == null
+                || !table.lineage().containsBlock(block)
+                || read.getBlockId() < table.definition().getFirstBlockId()) {
+            throw newNotFoundException(read.getTable(), read.getBlockId(), read.getVersion());
+        }
+        return Response.newBuilder()
+                .setLocatedBlock(Relocations.relocateBlock(view, block))
+                .build();
+    }
+
+    static @Nullable LocatedBlock findBlock(IndexView view, byte[] key) {
+        LocatedBlock block = LIVE_BLOCKS.get(view, key);
+        ByteString removed = block == null ? view.get(Family.REMOVED_BLOCKS, key) : null;
+        return removed == null ? block : decodeRemovedBlock(removed);
+    }
+
+    /** Records that the version after {@code lineage} removes {@code blockId}, or fails unless that block is live. */
+    static void removeBlock(
+            Decision decision, String table, byte[] tableKey, long firstBlockId, Lineage lineage, long blockId) {
+        byte[] key = Keys.append(tableKey, blockId);
+        LocatedBlock block = findBlock(decision.getView(), key);
+        if (block == null || blockId < firstBlockId || !lineage.containsBlock(block)) {
+            throw newNotFoundException(table, blockId, lineage.getVersion());
+        }
+        decision.getBatch().delete(Family.BLOCKS, key);
+        decision.getBatch()
+                .put(Family.REMOVED_BLOCKS, key, encodeRemovedBlock(block.toByteString(), lineage.getVersion() + 1));
+    }
+
+    /**
+     * Reverses {@link #removeBlock}, given the value that it wrote. {@link IndexView#scanAbove} may still return that value,
+     * but only for a version that contains the block's earlier removal, and so excludes the block.
+     */
+    static void undoLastRemoval(WriteBatch batch, byte[] key, ByteString removedValue) {
+        LocatedBlock block = LIVE_BLOCKS.parseValue(removedValue.substring(Long.BYTES));
+        int earlierCount = block.getRemovedVersionsCount();
+        if (earlierCount == 0) {
+            batch.delete(Family.REMOVED_BLOCKS, key);
+            LIVE_BLOCKS.put(batch, key, block);
+            return;
+        }
+        LocatedBlock earlier = block.toBuilder()
+                .clearRemovedVersions()
+                .addAllRemovedVersions(block.getRemovedVersionsList().subList(0, earlierCount - 1))
+                .build();
+        batch.put(
+                Family.REMOVED_BLOCKS,
+                key,
+                encodeRemovedBlock(earlier.toByteString(), block.getRemovedVersions(earlierCount - 1)));
+    }
+
+    /** Loads the index pages of {@code blockIds} together. */
+    static void prefetchBlocks(IndexView view, byte[] tableKey, List<Long> blockIds) {
+        view.prefetch(blockIds.stream()
+                .<Runnable>map(blockId -> () -> findBlock(view, Keys.append(tableKey, blockId)))
+                .toList());
+    }
+
+    private static byte[] encodeRemovedBlock(ByteString liveValue, long removedVersion) {
+        ByteBuffer value = ByteBuffer.allocate(Long.BYTES + liveValue.size()).putLong(removedVersion);
+        liveValue.copyTo(value);
+        return value.array();
+    }
+
+    /** Decodes a value of {@link Family#BLOCKS} or {@link Family#REMOVED_BLOCKS}. */
+    public static LocatedBlock decodeBlock(Family family, ByteString value) {
+        return family == Family.BLOCKS ? LIVE_BLOCKS.parseValue(value) : decodeRemovedBlock(value);
+    }
+
+    static LocatedBlock decodeRemovedBlock(ByteString value) {
+        return LIVE_BLOCKS.parseValue(value.substring(Long.BYTES)).toBuilder()
+                .addRemovedVersions(value.asReadOnlyByteBuffer().getLong())
+                .build();
+    }
+
+    static FailureException newNotFoundException(String table, long blockId, long version) {
+        return new FailureException(
+                FailureCode.BLOCK_NOT_FOUND,
+                "Table '" + table + "' has no block " + blockId + " at version " + version);
+    }
+
+    /** Checks the version and the table, loading their index pages together with those of {@code blockRead}. */
+    private static OpenTable openTable(
+            Query query, String database, String table, long version, Consumer<Lineage> blockRead) {
+        IndexView view = query.getView();
+        byte[] tableKey = Tables.encodeTableKey(database, table);
+        Lineage lineage = Lineage.load(view, database, version);
+        view.prefetch(
+                () -> Versions.getHeader(query, database, version),
+                () -> Tables.findDefinition(view, tableKey, lineage),
+                () -> blockRead.accept(lineage));
+        TableDefinition definition = Tables.findDefinition(view, tableKey, lineage);
+        if (definition == null) {
+            throw new FailureException(
+                    FailureCode.TABLE_NOT_FOUND,
+                    "Database '" + database + "' has no table '" + table + "' at version " + version);
+        }
+        return new OpenTable(lineage, definition);
+    }
+
+    private record OpenTable(Lineage lineage, TableDefinition definition) {}
+}

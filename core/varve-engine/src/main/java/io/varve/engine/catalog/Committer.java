@@ -1,0 +1,217 @@
+package io.varve.engine.catalog;
+
+import static io.varve.engine.catalog.Tables.hashMetadata;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.TableDefinition;
+import io.varve.engine.format.TableHead;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.TableDelta;
+import java.util.Collections;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides one commit: checks its preconditions and writes the records of the next version. */
+public final class Committer {
+    private final Decision decision;
+    private final IndexView view;
+    private final String name;
+    private final DatabaseEntry database;
+    private final long version;
+    private final boolean isStepped;
+    private long nextBlockId;
+
+    private Committer(Decision decision, String name, DatabaseEntry database, boolean isStepped) {
+        this.isStepped = isStepped;
+        this.decision = decision;
+        this.view = decision.getView();
+        this.name = name;
+        this.database = database;
+        this.version = database.getVersion() + 1;
+        this.nextBlockId = database.getNextBlockId();
+    }
+
+    /** Decides a commit without a transaction. A large one throws {@link IncompleteCommitException} until its last step. */
+    public static Response decideCommit(Decision decision, Request request) {
+        if (SteppedCommitter.mayNeedSteps(request)) {
+            return SteppedCommitter.decideCommit(decision, request, 0, index -> Collections.emptyIterator());
+        }
+        DatabaseEntry database = Databases.getDatabase(decision.getView(), request.getDatabase());
+        PreparedCommits.undoIfPresent(decision, request.getDatabase(), database);
+        return new Committer(decision, request.getDatabase(), database, /* isStepped= */ false).writeVersion(request);
+    }
+
+    /** Commits on {@code database}. The caller writes the removals, and the entries of staged and uploaded blocks. */
+    static Response decideLastStep(Decision decision, Request request, DatabaseEntry database) {
+        return new Committer(decision, request.getDatabase(), database, /* isStepped= */ true).writeVersion(request);
+    }
+
+    private void checkPreconditions(Commit commit) {
+        if (commit.hasExpectedVersion()) {
+            Databases.checkVersion(name, database, commit.getExpectedVersion());
+        }
+        if (!commit.hasTablesUnchanged()) {
+            return;
+        }
+        long sinceVersion = commit.getTablesUnchanged().getSinceVersion();
+        if (sinceVersion < database.getFirstVersion() || sinceVersion > database.getVersion()) {
+            throw newConflict(FailureCode.VERSION_CONFLICT, "it has no version " + sinceVersion);
+        }
+        for (String table : commit.getTablesUnchanged().getTablesList()) {
+            TableHead head = Tables.HEADS.get(view, Tables.encodeTableKey(name, table));
+            if (database.getRestoreVersion() > sinceVersion
+                    || (head != null && head.getChangedVersion() > sinceVersion)) {
+                throw newConflict(
+                        FailureCode.VERSION_CONFLICT, "table '" + table + "' changed after version " + sinceVersion);
+            }
+        }
+    }
+
+    private Response writeVersion(Request request) {
+        Commit commit = request.getCommit();
+        checkPreconditions(commit);
+        Iterator<BlockLocation> locations = BlockRegistry.registerBlocks(decision, request);
+        if (isStepped && request.getInternal().getUploadsCount() > 0) {
+            locations = null;
+        }
+        Manifest.Builder manifest = Manifest.newBuilder().setMessage(commit.getMessage());
+        for (TableChange change : commit.getChangesList()) {
+            manifest.addTables(changeTable(change, locations));
+        }
+        CommitReceipt.Builder receipt = Databases.publishVersion(
+                        decision,
+                        request,
+                        database.toBuilder().setVersion(version).setNextBlockId(nextBlockId),
+                        manifest)
+                .setFirstBlockId(database.getNextBlockId())
+                .setAddedBlockCount((int) (nextBlockId - database.getNextBlockId()));
+        return Response.newBuilder().setReceipt(receipt).build();
+    }
+
+    /** {@code locations} is null if the added blocks already have their entries. */
+    private TableDelta changeTable(TableChange change, @Nullable Iterator<BlockLocation> locations) {
+        byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
+        TableHead stored = Tables.findHead(view, name, database, tableKey);
+        boolean exists = stored != null;
+        if (!exists && (change.getDrop() || change.getRemovedBlockIdsCount() > 0)) {
+            throw new FailureException(
+                    FailureCode.TABLE_NOT_FOUND, "Database '" + name + "' has no table '" + change.getTable() + "'");
+        }
+        TableHead.Builder head = exists ? requireNonNull(stored).toBuilder() : TableHead.newBuilder();
+        checkMetadata(change, head);
+        TableDelta delta = TableDelta.newBuilder()
+                .setTable(change.getTable())
+                .setFirstBlockId(nextBlockId)
+                .setAddedBlockCount(change.getStagedBlockCount() + change.getAddedBlocksCount())
+                .addAllRemovedBlockIds(change.getRemovedBlockIdsList())
+                .setCreated(!exists)
+                .setTruncated(change.getTruncate())
+                .setDropped(change.getDrop())
+                .setMetadataChanged(change.hasMetadata()
+                        && (change.getMetadataRequired() != head.getMetadataRequired()
+                                || !hashMetadata(change.getMetadata()).equals(head.getMetadataHash())))
+                .build();
+        if (!isStepped && change.getRemovedBlockIdsCount() > 0) {
+            removeBlocks(change, tableKey, head.getFirstBlockId());
+        }
+        if (delta.getCreated() || delta.getTruncated() || delta.getDropped() || delta.getMetadataChanged()) {
+            redefineTable(change, delta, tableKey, head);
+        }
+        nextBlockId += change.getStagedBlockCount();
+        for (int index = 0; locations != null && index < change.getAddedBlocksCount(); index++) {
+            putBlock(decision, tableKey, nextBlockId + index, version, change.getAddedBlocks(index), locations.next());
+        }
+        nextBlockId += change.getAddedBlocksCount();
+        Tables.HEADS.put(
+                decision.getBatch(), tableKey, head.setChangedVersion(version).build());
+        return delta;
+    }
+
+    private void checkMetadata(TableChange change, TableHead.Builder head) {
+        if (change.hasExpectedMetadata()) {
+            if (!hashMetadata(change.getExpectedMetadata()).equals(head.getMetadataHash())) {
+                throw newConflict(
+                        FailureCode.METADATA_CONFLICT,
+                        "table '" + change.getTable() + "' does not have the expected metadata");
+            }
+        } else if (head.getMetadataRequired()
+                && (change.hasMetadata() || change.getAddedBlocksCount() > 0 || change.getStagedBlockCount() > 0)) {
+            throw newConflict(
+                    FailureCode.METADATA_CONFLICT,
+                    "table '" + change.getTable()
+                            + "' has a schema or other required metadata, and the commit names no expected metadata");
+        }
+    }
+
+    private void redefineTable(TableChange change, TableDelta delta, byte[] tableKey, TableHead.Builder head) {
+        if (delta.getCreated() || delta.getTruncated() || delta.getDropped()) {
+            head.setFirstBlockId(nextBlockId);
+        }
+        ByteString metadata = change.getMetadata();
+        if (!change.hasMetadata() && !delta.getCreated() && !delta.getDropped()) {
+            metadata = requireNonNull(Tables.DEFINITIONS.get(
+                            view, Tables.encodeDefinitionKey(tableKey, head.getDefinitionVersion())))
+                    .getMetadata();
+        } else {
+            head.setMetadataRequired(change.getMetadataRequired());
+        }
+        head.setDefinitionVersion(version)
+                .setMetadataHash(hashMetadata(metadata))
+                .setDropped(delta.getDropped());
+        TableDefinition definition = TableDefinition.newBuilder()
+                .setVersion(version)
+                .setFirstBlockId(head.getFirstBlockId())
+                .setMetadata(metadata)
+                .setMetadataRequired(head.getMetadataRequired())
+                .setDropped(delta.getDropped())
+                .build();
+        Tables.DEFINITIONS.put(decision.getBatch(), Tables.encodeDefinitionKey(tableKey, version), definition);
+    }
+
+    private void removeBlocks(TableChange change, byte[] tableKey, long firstBlockId) {
+        Blocks.prefetchBlocks(view, tableKey, change.getRemovedBlockIdsList());
+        Lineage lineage = new Lineage(view, name, database, database.getVersion());
+        for (long blockId : change.getRemovedBlockIdsList()) {
+            Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
+        }
+    }
+
+    static void putBlock(
+            Decision decision, byte[] tableKey, long blockId, long version, NewBlock block, BlockLocation location) {
+        BlockDescriptor.Builder descriptor = BlockDescriptor.newBuilder()
+                .setId(blockId)
+                .setAddedVersion(version)
+                .setContentHash(block.getContentHash())
+                .setUncompressedSize(block.getUncompressedSize())
+                .setStoredSize(location.getSize())
+                .setMetadata(block.getMetadata());
+        Blocks.LIVE_BLOCKS.put(
+                decision.getBatch(),
+                Keys.append(tableKey, blockId),
+                LocatedBlock.newBuilder()
+                        .setBlock(descriptor)
+                        .setLocation(location)
+                        .build());
+    }
+
+    private FailureException newConflict(FailureCode code, String detail) {
+        return Databases.newConflict(code, name, database, detail);
+    }
+}

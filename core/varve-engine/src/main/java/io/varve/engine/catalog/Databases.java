@@ -1,0 +1,147 @@
+package io.varve.engine.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.Query;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.Failures;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.DatabasePage;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.ListDatabases;
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, drops, finds and lists databases. */
+public final class Databases {
+    private static final StateFamily<DatabaseEntry> DATABASES =
+            new StateFamily<>(Family.DATABASES, DatabaseEntry.parser());
+
+    private Databases() {}
+
+    public static Response createDatabase(Decision decision, Request request) {
+        DatabaseEntry previous = DATABASES.get(decision.getView(), Keys.encode(request.getDatabase()));
+        if (previous != null && !previous.getDropped()) {
+            throw new FailureException(
+                    FailureCode.DATABASE_EXISTS, "Database '" + request.getDatabase() + "' already exists");
+        }
+        long version = previous == null ? 0 : previous.getVersion() + 1;
+        DatabaseEntry.Builder database = DatabaseEntry.newBuilder()
+                .setVersion(version)
+                .setFirstVersion(version)
+                .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
+        if (previous != null) {
+            PreparedCommits.undoIfPresent(decision, request.getDatabase(), previous);
+        }
+        return Response.newBuilder()
+                .setReceipt(publishVersion(decision, request, database, Manifest.newBuilder()))
+                .build();
+    }
+
+    public static Response dropDatabase(Decision decision, Request request, boolean hasOpenTransaction) {
+        DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
+        if (!request.getDropDatabase().getForce() && (hasOpenTransaction || database.getTagCount() > 0)) {
+            throw new FailureException(
+                    FailureCode.DATABASE_IN_USE,
+                    "Database '" + request.getDatabase() + "' has "
+                            + (hasOpenTransaction ? "open transactions" : "tags")
+                            + ", so only a forced drop removes it");
+        }
+        ReleaseQueue.addDatabase(decision, request.getDatabase());
+        putDatabase(decision, request.getDatabase(), database.toBuilder().setDropped(true));
+        return Response.newBuilder()
+                .setReceipt(newReceipt(request, database.getVersion(), decision.getWallTimeMillis()))
+                .build();
+    }
+
+    public static Response listDatabases(Query query, Request request) {
+        query.requireWholeLog();
+        ListDatabases list = request.getListDatabases();
+        Cursor cursor = query.getView()
+                .scan(Family.DATABASES, Keys.getPrefixEnd(Keys.encode(list.getAfterDatabase())), Keys.getNamesEnd());
+        PageBudget budget = new PageBudget(list.getLimit());
+        DatabasePage.Builder page = DatabasePage.newBuilder();
+        while (!budget.isExceeded() && cursor.next()) {
+            DatabaseEntry database = DATABASES.parseValue(cursor.getValue());
+            if (!database.getDropped() && budget.tryAdd(database)) {
+                page.addDatabasesBuilder()
+                        .setName(Keys.decodeName(cursor.getKey(), 0))
+                        .setVersion(database.getVersion())
+                        .setCommitTimeMs(database.getCommitTimeMs());
+            }
+        }
+        return Response.newBuilder()
+                .setDatabasePage(page.setHasMore(budget.isExceeded()))
+                .build();
+    }
+
+    /** Returns the entry of a name, also if its database was dropped. */
+    static @Nullable DatabaseEntry findEntry(IndexView view, String name) {
+        return DATABASES.get(view, Keys.encode(name));
+    }
+
+    static void checkVersion(String name, DatabaseEntry database, long expectedVersion) {
+        if (expectedVersion != database.getVersion()) {
+            throw newConflict(FailureCode.VERSION_CONFLICT, name, database, "expected version " + expectedVersion);
+        }
+    }
+
+    static FailureException newConflict(FailureCode code, String name, DatabaseEntry database, String detail) {
+        String message = "Database '" + name + "' is at version " + database.getVersion() + "; " + detail;
+        return new FailureException(Failures.newFailure(code, message).setCurrentVersion(database.getVersion()));
+    }
+
+    /** Returns the entry of an existing database, or fails with {@code DATABASE_NOT_FOUND}. */
+    public static DatabaseEntry getDatabase(IndexView view, String name) {
+        DatabaseEntry database = findEntry(view, name);
+        if (database == null || database.getDropped()) {
+            throw new FailureException(FailureCode.DATABASE_NOT_FOUND, "Database '" + name + "' does not exist");
+        }
+        return database;
+    }
+
+    /** Returns whether the database that had {@code version} was dropped. */
+    public static boolean isDroppedSince(IndexView view, String name, long version) {
+        DatabaseEntry database = findEntry(view, name);
+        return database == null || database.getDropped() || version < database.getFirstVersion();
+    }
+
+    /** Makes the version of {@code database} its head, with {@code manifest}. */
+    static CommitReceipt.Builder publishVersion(
+            Decision decision, Request request, DatabaseEntry.Builder database, Manifest.Builder manifest) {
+        checkState(!database.hasPreparedCommit(), "Database '%s' has an unfinished commit", request.getDatabase());
+        // Commit times never decrease, so that a search by time is well defined under clock skew.
+        long timeMillis = Math.max(database.getCommitTimeMs(), decision.getWallTimeMillis());
+        putDatabase(decision, request.getDatabase(), database.setCommitTimeMs(timeMillis));
+        manifest.setVersion(database.getVersion())
+                .setCommitTimeMs(timeMillis)
+                .setRequestId(request.getRequestId())
+                .setIdempotencyKey(request.getIdempotencyKey())
+                .setLogPosition(decision.getLogPosition());
+        Versions.putManifest(decision.getBatch(), request.getDatabase(), manifest.build());
+        return newReceipt(request, database.getVersion(), timeMillis);
+    }
+
+    static CommitReceipt.Builder newReceipt(Request request, long version, long timeMillis) {
+        return CommitReceipt.newBuilder()
+                .setVersion(version)
+                .setCommitTimeMs(timeMillis)
+                .setRequestId(request.getRequestId());
+    }
+
+    static void putDatabase(Decision decision, String name, DatabaseEntry.Builder database) {
+        DATABASES.put(
+                decision.getBatch(),
+                Keys.encode(name),
+                database.setLogPosition(decision.getLogPosition()).build());
+    }
+}

@@ -1,0 +1,183 @@
+package io.varve.engine.catalog;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.TableDefinition;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.LocatedBlock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Finds the index entries of a database name that no retained version needs. Every future version derives from a
+ * retained one, so such an entry is never needed again (R14). Valid as long as its view.
+ */
+final class GarbageScan {
+    static final ImmutableList<Family> BLOCK_FAMILIES = ImmutableList.of(Family.BLOCKS, Family.REMOVED_BLOCKS);
+
+    /** The order is part of the storage format, because a continuation starts with an index into this list. */
+    static final ImmutableList<Family> ALL_FAMILIES = ImmutableList.of(
+            Family.BLOCKS,
+            Family.REMOVED_BLOCKS,
+            Family.TABLE_DEFINITIONS,
+            Family.TABLE_HEADS,
+            Family.MANIFESTS,
+            Family.RESTORES,
+            Family.TAGS,
+            Family.TAGGED_VERSIONS);
+
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    record Entry(Family family, ByteString key, ByteString value) {}
+
+    /** {@code continuation} is empty after the last page. */
+    record Page(List<Entry> entries, ByteString continuation) {}
+
+    private record TableVersion(String table, long version) {}
+
+    private final IndexView view;
+    private final String name;
+    private final byte[] databaseKey;
+    private final DatabaseEntry database;
+    private final Retention retention;
+    private final NavigableSet<Long> restoreVersions = new TreeSet<>();
+    private final Map<Long, Lineage> lineages = new HashMap<>();
+    private final Map<TableVersion, Optional<TableDefinition>> definitions = new HashMap<>();
+
+    /** The entries read plus the versions tested. */
+    private int workCount;
+
+    GarbageScan(IndexView view, String name, DatabaseEntry database) {
+        this.view = view;
+        this.name = name;
+        this.databaseKey = Keys.encode(name);
+        this.database = database;
+        this.retention = new Retention(view, name, database);
+        Lineage.scanRestores(view, name, database)
+                .forEachRemaining(restore -> restoreVersions.add(restore.getVersion()));
+    }
+
+    /** Returns the garbage among at most {@code maxWorkCount} entries from {@code continuation}, initially empty. */
+    Page readPage(List<Family> families, ByteString continuation, int maxWorkCount) {
+        List<Entry> garbage = new ArrayList<>();
+        int firstIndex = continuation.isEmpty() ? 0 : Byte.toUnsignedInt(continuation.byteAt(0));
+        long byteCount = 0;
+        for (int index = firstIndex; index < families.size(); index++) {
+            ByteString suffix =
+                    index == firstIndex && !continuation.isEmpty() ? continuation.substring(1) : ByteString.EMPTY;
+            Cursor cursor = view.scan(
+                    families.get(index),
+                    ByteString.copyFrom(databaseKey).concat(suffix).toByteArray(),
+                    Keys.getPrefixEnd(databaseKey));
+            while (cursor.next()) {
+                Entry entry = new Entry(families.get(index), ByteString.copyFrom(cursor.getKey()), cursor.getValue());
+                if (workCount++ >= maxWorkCount || byteCount >= MAX_PAGE_BYTES) {
+                    return new Page(
+                            garbage,
+                            ByteString.copyFrom(new byte[] {(byte) index})
+                                    .concat(entry.key().substring(databaseKey.length)));
+                }
+                byteCount += entry.value().size();
+                if (!isNeeded(entry)) {
+                    garbage.add(entry);
+                }
+            }
+        }
+        return new Page(garbage, ByteString.EMPTY);
+    }
+
+    /** Returns the locations that {@code entries} reference. The entries of an unfinished commit are not references. */
+    List<BlockLocation> getLocations(List<Entry> entries) {
+        return entries.stream()
+                .filter(entry -> BLOCK_FAMILIES.contains(entry.family()))
+                .map(entry -> Blocks.decodeBlock(entry.family(), entry.value()))
+                .filter(this::isCommitted)
+                .map(LocatedBlock::getLocation)
+                .toList();
+    }
+
+    boolean isNeeded(Entry entry) {
+        if (database.getDropped()) {
+            return false;
+        }
+        byte[] key = entry.key().toByteArray();
+        return switch (entry.family()) {
+            case BLOCKS, REMOVED_BLOCKS ->
+                isBlockNeeded(
+                        Keys.decodeName(key, databaseKey.length), Blocks.decodeBlock(entry.family(), entry.value()));
+            case TABLE_DEFINITIONS ->
+                isDefinitionNeeded(Keys.decodeName(key, databaseKey.length), Versions.decodeVersion(key));
+            case MANIFESTS -> isManifestNeeded(Versions.decodeVersion(key));
+            case TABLE_HEADS ->
+                Tables.HEADS.parseValue(entry.value()).getChangedVersion() >= database.getFirstVersion();
+            case TAGS -> Tags.TAGS.parseValue(entry.value()).getVersion() >= database.getFirstVersion();
+            case RESTORES, TAGGED_VERSIONS -> Versions.decodeVersion(key) >= database.getFirstVersion();
+            default -> throw new IllegalArgumentException("Family " + entry.family() + " does not expire");
+        };
+    }
+
+    /** A search by time needs the times at which the database began and at which each retained version ended. */
+    private boolean isManifestNeeded(long version) {
+        return version == database.getFirstVersion()
+                || retention.isRetained(version)
+                || retention.isRetained(version - 1);
+    }
+
+    private boolean isBlockNeeded(String table, LocatedBlock block) {
+        return !isCommitted(block)
+                || isInRetainedVersion(
+                        block.getBlock().getAddedVersion(),
+                        lineage -> lineage.containsBlock(block)
+                                && findDefinition(table, lineage)
+                                        .filter(definition -> definition.getFirstBlockId()
+                                                <= block.getBlock().getId())
+                                        .isPresent());
+    }
+
+    private boolean isDefinitionNeeded(String table, long version) {
+        return isInRetainedVersion(
+                version,
+                lineage -> findDefinition(table, lineage)
+                        .filter(definition -> definition.getVersion() == version)
+                        .isPresent());
+    }
+
+    /**
+     * Only a restore brings an entry back, so it suffices to test the first retained version after it was written and
+     * after each restore.
+     */
+    private boolean isInRetainedVersion(long writtenVersion, Predicate<Lineage> isInVersion) {
+        Long version = retention.findCeiling(writtenVersion);
+        while (version != null) {
+            workCount++;
+            if (isInVersion.test(lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key)))) {
+                return true;
+            }
+            Long nextRestore = restoreVersions.higher(version);
+            version = nextRestore == null ? null : retention.findCeiling(nextRestore);
+        }
+        return false;
+    }
+
+    private Optional<TableDefinition> findDefinition(String table, Lineage lineage) {
+        return definitions.computeIfAbsent(
+                new TableVersion(table, lineage.getVersion()),
+                key -> Optional.ofNullable(
+                        Tables.findLastDefinition(view, Tables.encodeTableKey(name, table), lineage)));
+    }
+
+    private boolean isCommitted(LocatedBlock block) {
+        return block.getBlock().getId() < PreparedCommits.getFirstUncommittedId(database);
+    }
+}

@@ -1,0 +1,88 @@
+package io.varve.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.engine.block.Relocations;
+import io.varve.engine.format.ReleaseEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.StateFamily;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The durable queue of database names that have lost versions, and the bounded steps that delete their entries. */
+public final class ReleaseQueue {
+    private static final StateFamily<ReleaseEntry> RELEASES = new StateFamily<>(Family.RELEASES, ReleaseEntry.parser());
+
+    /**
+     * The result of one step.
+     *
+     * @param nextName the lowest name that the next step of this round considers
+     * @param deletedBytes the size of the deleted entries of each family
+     */
+    public record Step(String nextName, Map<Family, Long> deletedBytes) {}
+
+    private ReleaseQueue() {}
+
+    /** A scan in progress continues and then repeats, so frequent expiries cannot keep it from finishing. */
+    static void addDatabase(Decision decision, String name) {
+        ReleaseEntry previous = RELEASES.get(decision.getView(), Keys.encode(name));
+        ReleaseEntry.Builder entry = previous == null ? ReleaseEntry.newBuilder() : previous.toBuilder();
+        entry.setRepeat(!entry.getContinuation().isEmpty()).setLogPosition(decision.getLogPosition());
+        RELEASES.put(decision.getBatch(), Keys.encode(name), entry.build());
+    }
+
+    /** Counts the queued names, up to {@code maxCount}. */
+    public static int countDatabases(IndexView view, int maxCount) {
+        Cursor cursor = view.scan(Family.RELEASES, Keys.encode(""), Keys.getNamesEnd());
+        int count = 0;
+        while (count < maxCount && cursor.next()) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Scans up to {@code maxEntryCount} entries of the first queued name from {@code minName} on, if there is one. */
+    public static Optional<Step> runStep(Decision decision, String minName, int maxEntryCount) {
+        IndexView view = decision.getView();
+        Cursor cursor = view.scan(Family.RELEASES, Keys.encode(minName), Keys.getNamesEnd());
+        if (!cursor.next()) {
+            return Optional.empty();
+        }
+        String name = Keys.decodeName(cursor.getKey(), 0);
+        String nextName = name + '\1';
+        ReleaseEntry entry = RELEASES.parseValue(cursor.getValue());
+        Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
+        // The open segment may hold expired blocks, and is not registered until it is cut.
+        if (entry.getLogPosition() == decision.getLogPosition()) {
+            return Optional.of(new Step(nextName, deletedBytes));
+        }
+        GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));
+        GarbageScan.Page page = scan.readPage(GarbageScan.ALL_FAMILIES, entry.getContinuation(), maxEntryCount);
+        Relocations.releaseBlocks(decision, scan.getLocations(page.entries()));
+        for (GarbageScan.Entry garbage : page.entries()) {
+            decision.getBatch().delete(garbage.family(), garbage.key().toByteArray());
+            deletedBytes.merge(
+                    garbage.family(),
+                    (long) garbage.key().size() + garbage.value().size(),
+                    Long::sum);
+        }
+        boolean isFinished = page.continuation().isEmpty();
+        if (isFinished && !entry.getRepeat()) {
+            decision.getBatch().delete(Family.RELEASES, cursor.getKey());
+        } else {
+            RELEASES.put(
+                    decision.getBatch(),
+                    cursor.getKey(),
+                    entry.toBuilder()
+                            .setContinuation(page.continuation())
+                            .setRepeat(entry.getRepeat() && !isFinished)
+                            .build());
+        }
+        return Optional.of(new Step(isFinished ? nextName : name, deletedBytes));
+    }
+}

@@ -1,0 +1,39 @@
+package io.varve.engine.catalog;
+
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.RestoreEntry;
+import io.varve.engine.state.Decision;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.Restore;
+
+/** Decides a restore. Its records have a constant size; see {@link Lineage}. */
+public final class Restorer {
+    private Restorer() {}
+
+    public static Response decideRestore(Decision decision, Request request) {
+        String name = request.getDatabase();
+        Restore restore = request.getRestore();
+        DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
+        if (restore.hasExpectedVersion()) {
+            Databases.checkVersion(name, database, restore.getExpectedVersion());
+        }
+        new Retention(decision.getView(), name, database).checkRetained(restore.getVersion());
+        PreparedCommits.undoIfPresent(decision, name, database);
+        long version = database.getVersion() + 1;
+        RestoreEntry entry = RestoreEntry.newBuilder()
+                .setVersion(version)
+                .setSourceVersion(restore.getVersion())
+                .setFirstBlockId(database.getNextBlockId())
+                .build();
+        Lineage.RESTORES.put(decision.getBatch(), Versions.encodeKey(name, version), entry);
+        CommitReceipt.Builder receipt = Databases.publishVersion(
+                decision,
+                request,
+                database.toBuilder().setVersion(version).setRestoreVersion(version),
+                Manifest.newBuilder().setMessage(restore.getMessage()).setRestoredVersion(restore.getVersion()));
+        return Response.newBuilder().setReceipt(receipt).build();
+    }
+}

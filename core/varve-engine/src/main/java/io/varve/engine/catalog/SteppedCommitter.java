@@ -1,0 +1,258 @@
+package io.varve.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.JournalEntry;
+import io.varve.engine.format.PreparedCommit;
+import io.varve.engine.format.PreparedTable;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.IncompleteCommitException;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TableChange;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Decides a commit of many blocks in steps of bounded size. Each step records additions and removals with the next
+ * version, which no reader can select yet, and the last one publishes it. Any other new version undoes them first.
+ */
+public final class SteppedCommitter {
+    /** Covers the common commits, an append and a replacement, which then need no dry run. */
+    private static final int MAX_SINGLE_STEP_BLOCK_COUNT = 2;
+
+    /** The records of a removal are at least this large. */
+    private static final int MIN_REMOVAL_BYTES = 100;
+
+    private static final int PREFETCH_GROUP_SIZE = 16_384;
+
+    /** An index page holds about twice this many blocks. */
+    private static final int PREFETCH_STRIDE = 64;
+
+    private final Decision decision;
+    private final Request request;
+    private final DatabaseEntry.Builder database;
+    private final PreparedCommit.Builder prepared;
+    private final Map<String, PreparedTable.Builder> tables = new HashMap<>();
+
+    private SteppedCommitter(Decision decision, Request request, long journalRevision) {
+        this.decision = decision;
+        this.request = request;
+        this.database = Databases.getDatabase(decision.getView(), request.getDatabase()).toBuilder();
+        ByteString fingerprint = computeFingerprint(request, journalRevision);
+        if (!database.getPreparedCommit().getFingerprint().equals(fingerprint)) {
+            PreparedCommits.undoIfPresent(decision, request.getDatabase(), database.build());
+            // A dry run, so that a conflict refuses the commit before any step has written entries.
+            Committer.decideLastStep(decision, request, database.build());
+            decision.discardEffects();
+            reserveBlockIds(database, request.getCommit(), fingerprint);
+        }
+        this.prepared = database.getPreparedCommit().toBuilder();
+        prepared.getTablesBuilderList().forEach(table -> tables.put(table.getTable(), table));
+    }
+
+    /**
+     * Runs the next step of {@code request}, and throws {@link IncompleteCommitException} unless that is the last.
+     *
+     * @param journalRevision changes whenever a batch leaves the journal
+     * @param journal returns the journal's entries from a batch index on
+     */
+    public static Response decideCommit(
+            Decision decision, Request request, long journalRevision, IntFunction<Iterator<JournalEntry>> journal) {
+        return new SteppedCommitter(decision, request, journalRevision).runStep(journal);
+    }
+
+    /** Returns whether a commit without a transaction has more than a few removed and uploaded blocks. */
+    static boolean mayNeedSteps(Request request) {
+        boolean isUploaded = request.getInternal().getUploadsCount() > 0;
+        int blockCount = 0;
+        for (TableChange change : request.getCommit().getChangesList()) {
+            blockCount += change.getRemovedBlockIdsCount() + (isUploaded ? change.getAddedBlocksCount() : 0);
+        }
+        return blockCount > MAX_SINGLE_STEP_BLOCK_COUNT;
+    }
+
+    private Response runStep(IntFunction<Iterator<JournalEntry>> journal) {
+        if (!prepared.getIsJournalVerified()) {
+            writeJournal(journal);
+        }
+        int earlierBlockCount = 0;
+        for (TableChange change : request.getCommit().getChangesList()) {
+            writeRemovals(change);
+            if (request.getInternal().getUploadsCount() > 0) {
+                writeUploadedBlocks(change, earlierBlockCount);
+            }
+            earlierBlockCount += change.getAddedBlocksCount();
+        }
+        return Committer.decideLastStep(
+                decision,
+                request,
+                database.clearPreparedCommit()
+                        .setNextBlockId(prepared.getFirstBlockId())
+                        .build());
+    }
+
+    private void endStepIfFull() {
+        if (decision.isStepFull()) {
+            Databases.putDatabase(decision, request.getDatabase(), database.setPreparedCommit(prepared));
+            throw new IncompleteCommitException();
+        }
+    }
+
+    private void writeRemovals(TableChange change) {
+        PreparedTable.Builder table = getTable(change.getTable());
+        List<Long> blockIds =
+                change.getRemovedBlockIdsList().subList(table.getRemovedBlockCount(), change.getRemovedBlockIdsCount());
+        if (blockIds.isEmpty()) {
+            return;
+        }
+        IndexView view = decision.getView();
+        String name = request.getDatabase();
+        byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
+        Blocks.prefetchBlocks(view, tableKey, selectPrefetchIds(change, table.getRemovedBlockCount()));
+        long firstBlockId = requireNonNull(Tables.findHead(view, name, database.build(), tableKey))
+                .getFirstBlockId();
+        Lineage lineage = new Lineage(view, name, database.build(), database.getVersion());
+        for (long blockId : blockIds) {
+            endStepIfFull();
+            Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
+            table.setRemovedBlockCount(table.getRemovedBlockCount() + 1);
+        }
+    }
+
+    /** Returns this step's ids, and a sample of the rest of their group, so that later steps rarely wait for a page. */
+    private List<Long> selectPrefetchIds(TableChange change, int firstIndex) {
+        int stepEndIndex = firstIndex + decision.getStepBytes() / MIN_REMOVAL_BYTES;
+        int endIndex = Math.min(
+                change.getRemovedBlockIdsCount(), (stepEndIndex / PREFETCH_GROUP_SIZE + 1) * PREFETCH_GROUP_SIZE);
+        return IntStream.iterate(
+                        firstIndex,
+                        index -> index < endIndex,
+                        index -> index + (index < stepEndIndex ? 1 : PREFETCH_STRIDE))
+                .mapToObj(change::getRemovedBlockIds)
+                .toList();
+    }
+
+    /** {@code earlierBlockCount} of the uploaded blocks belong to the changes before {@code change}. */
+    private void writeUploadedBlocks(TableChange change, int earlierBlockCount) {
+        PreparedTable.Builder table = getTable(change.getTable());
+        int writtenCount = table.getBlockCount() - change.getStagedBlockCount();
+        if (writtenCount == change.getAddedBlocksCount()) {
+            return;
+        }
+        Iterator<BlockLocation> locations = BlockRegistry.locateBlocksFrom(
+                request.getInternal().getUploadsList(), earlierBlockCount + writtenCount);
+        byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), change.getTable());
+        for (NewBlock block : change.getAddedBlocksList().subList(writtenCount, change.getAddedBlocksCount())) {
+            endStepIfFull();
+            long blockId = table.getFirstBlockId() + table.getBlockCount();
+            Committer.putBlock(decision, tableKey, blockId, database.getVersion() + 1, block, locations.next());
+            table.setBlockCount(table.getBlockCount() + 1);
+        }
+    }
+
+    private void writeJournal(IntFunction<Iterator<JournalEntry>> journal) {
+        Iterator<JournalEntry> entries = journal.apply(prepared.getNextBatchIndex());
+        for (int index = prepared.getNextBatchIndex();
+                index < request.getCommit().getBatchCount();
+                index++) {
+            prepared.setNextBatchIndex(index);
+            endStepIfFull();
+            JournalEntry entry = entries.hasNext() ? entries.next() : null;
+            if (entry == null || entry.getBatch().getIndex() != index) {
+                throw newMismatch("lacks batch " + index);
+            }
+            writeStagedBlocks(entry);
+        }
+        for (TableChange change : request.getCommit().getChangesList()) {
+            PreparedTable.Builder table = getTable(change.getTable());
+            if (table.getBlockCount() != change.getStagedBlockCount()
+                    || !table.getDigest().equals(change.getStagedDigest())) {
+                throw newMismatch("has " + table.getBlockCount() + " blocks for table '" + change.getTable()
+                        + "', which differ from the " + change.getStagedBlockCount() + " that the commit names");
+            }
+        }
+        prepared.setIsJournalVerified(true);
+    }
+
+    private void writeStagedBlocks(JournalEntry entry) {
+        Iterator<BlockLocation> locations =
+                BlockRegistry.locateBlocks(entry.getUploadsList()).iterator();
+        for (TableChange change : entry.getBatch().getChangesList()) {
+            PreparedTable.Builder table = getTable(change.getTable());
+            long blockId = table.getFirstBlockId() + table.getBlockCount();
+            // An entry outside the reserved ids could collide with a block of a later commit.
+            if (blockId + change.getAddedBlocksCount() > database.getNextBlockId()) {
+                throw newMismatch("has more blocks for table '" + change.getTable() + "' than the commit names");
+            }
+            byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), change.getTable());
+            for (NewBlock block : change.getAddedBlocksList()) {
+                Committer.putBlock(decision, tableKey, blockId++, database.getVersion() + 1, block, locations.next());
+            }
+            table.setBlockCount(table.getBlockCount() + change.getAddedBlocksCount())
+                    .setDigest(BlockCodec.extendDigest(table.getDigest(), change.getAddedBlocksList()));
+        }
+    }
+
+    private PreparedTable.Builder getTable(String name) {
+        PreparedTable.Builder table = tables.get(name);
+        if (table == null) {
+            throw newMismatch("has blocks for table '" + name + "', which the commit does not name");
+        }
+        return table;
+    }
+
+    private FailureException newMismatch(String detail) {
+        return new FailureException(
+                FailureCode.JOURNAL_MISMATCH,
+                "The journal of transaction "
+                        + request.getCommit().getTransaction().getId() + " " + detail);
+    }
+
+    private static void reserveBlockIds(DatabaseEntry.Builder database, Commit commit, ByteString fingerprint) {
+        long blockId = database.getNextBlockId();
+        PreparedCommit.Builder prepared =
+                PreparedCommit.newBuilder().setFingerprint(fingerprint).setFirstBlockId(blockId);
+        for (TableChange change : commit.getChangesList()) {
+            prepared.addTablesBuilder().setTable(change.getTable()).setFirstBlockId(blockId);
+            blockId += (long) change.getStagedBlockCount() + change.getAddedBlocksCount();
+        }
+        database.setPreparedCommit(prepared).setNextBlockId(blockId);
+    }
+
+    private static ByteString computeFingerprint(Request request, long journalRevision) {
+        Commit commit = request.getCommit();
+        HashStream128 stream = Hashing.murmur3_128().hashStream();
+        stream.putString(commit.getTransaction().getId())
+                .putLong(journalRevision)
+                .putInt(commit.getBatchCount());
+        for (TableChange change : commit.getChangesList()) {
+            stream.putString(change.getTable())
+                    .putInt(change.getStagedBlockCount())
+                    .putInt(change.getAddedBlocksCount())
+                    .putInt(change.getRemovedBlockIdsCount());
+            for (int index = 0; index < change.getRemovedBlockIdsCount(); index++) {
+                stream.putLong(change.getRemovedBlockIds(index));
+            }
+        }
+        // An object is uploaded for one request, so its name stands for the added blocks.
+        request.getInternal().getUploadsList().forEach(upload -> stream.putString(upload.getObject()));
+        return BlockCodec.encodeHash(stream.get());
+    }
+}

@@ -1,0 +1,147 @@
+package io.varve.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.ManifestHeader;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.Query;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.SnapshotDescriptor;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/** The manifests of a database, keyed newest first, and the reads that select versions. */
+public final class Versions {
+    static final StateFamily<Manifest> MANIFESTS = new StateFamily<>(Family.MANIFESTS, Manifest.parser());
+
+    /** Skips the deltas: every block read needs its version's manifest, which can list 100,000 removed blocks. */
+    private static final StateFamily<ManifestHeader> HEADERS =
+            new StateFamily<>(Family.MANIFESTS, DiscardUnknownFieldsParser.wrap(ManifestHeader.parser()));
+
+    /** A search by time reads this many manifests in each store round trip. */
+    private static final int SEARCH_FAN_OUT = 16;
+
+    private Versions() {}
+
+    public static Response getSnapshot(Query query, Request request) {
+        String name = request.getDatabase();
+        GetSnapshot selector = request.getGetSnapshot();
+        SnapshotDescriptor.Builder snapshot = switch (selector.getSelectorCase()) {
+            case VERSION -> describeSnapshot(getHeader(query, name, selector.getVersion()));
+            case AS_OF_TIME_MS -> describeSnapshot(findByTime(query, name, selector.getAsOfTimeMs()));
+            case TAG ->
+                describeSnapshot(getHeader(
+                        query,
+                        name,
+                        Tags.getTag(query.getView(), name, getHead(query, name), selector.getTag())
+                                .getVersion()));
+            case SELECTOR_NOT_SET -> {
+                DatabaseEntry head = getHead(query, name);
+                yield SnapshotDescriptor.newBuilder()
+                        .setVersion(head.getVersion())
+                        .setCommitTimeMs(head.getCommitTimeMs());
+            }
+        };
+        return Response.newBuilder().setSnapshot(snapshot).build();
+    }
+
+    /** Returns the header of a readable version, and makes the query's answer wait for its durability. */
+    static ManifestHeader getHeader(Query query, String name, long version) {
+        IndexView view = query.getView();
+        byte[] key = encodeKey(name, version);
+        view.prefetch(() -> HEADERS.get(view, key), () -> Databases.getDatabase(view, name));
+        new Retention(view, name, Databases.getDatabase(view, name)).checkRetained(version);
+        ManifestHeader manifest = requireNonNull(HEADERS.get(view, key));
+        query.requirePosition(manifest.getLogPosition());
+        return manifest;
+    }
+
+    static void putManifest(WriteBatch batch, String name, Manifest manifest) {
+        MANIFESTS.put(batch, encodeKey(name, manifest.getVersion()), manifest);
+    }
+
+    /** Returns the entry of a database, and makes the answer of the query depend on its latest state. */
+    static DatabaseEntry getHead(Query query, String name) {
+        DatabaseEntry database = Databases.getDatabase(query.getView(), name);
+        query.requireLatest();
+        query.requirePosition(database.getLogPosition());
+        return database;
+    }
+
+    private static ManifestHeader findByTime(Query query, String name, long timeMillis) {
+        IndexView view = query.getView();
+        DatabaseEntry head = getHead(query, name);
+        // Versions up to `low` are at or before the time, and versions from `high` are after it.
+        long low = Retention.getHorizon(head) - 1;
+        long high = head.getVersion() + 1;
+        while (high - low > 1) {
+            long step = Math.max(1, (high - low) / SEARCH_FAN_OUT);
+            long end = high;
+            List<byte[]> keys = LongStream.iterate(low + step, version -> version < end, version -> version + step)
+                    .mapToObj(version -> encodeKey(name, version))
+                    .toList();
+            view.prefetchKeys(Family.MANIFESTS, keys);
+            for (byte[] key : keys) {
+                ManifestHeader manifest = requireNonNull(HEADERS.get(view, key));
+                if (manifest.getCommitTimeMs() > timeMillis) {
+                    high = manifest.getVersion();
+                    break;
+                }
+                low = manifest.getVersion();
+            }
+        }
+        return getHeader(
+                query, name, low < Retention.getHorizon(head) ? findTaggedByTime(view, name, head, timeMillis) : low);
+    }
+
+    /** A tagged version answers only for the time until its successor. An older one is no substitute for an expired one. */
+    private static long findTaggedByTime(IndexView view, String name, DatabaseEntry head, long timeMillis) {
+        LongPredicate isAfterTime = version ->
+                requireNonNull(HEADERS.get(view, encodeKey(name, version))).getCommitTimeMs() > timeMillis;
+        if (isAfterTime.test(head.getFirstVersion())) {
+            throw new FailureException(
+                    FailureCode.VERSION_NOT_FOUND,
+                    "Database '" + name + "' has no version at or before " + Instant.ofEpochMilli(timeMillis));
+        }
+        Retention retention = new Retention(view, name, head);
+        List<Long> versions = List.copyOf(retention.getVersionsBelowHorizon());
+        int index = -2
+                - Collections.binarySearch(
+                        Lists.<Long, Integer>transform(versions, version -> isAfterTime.test(version) ? 1 : -1), 0);
+        if (index < 0 || !isAfterTime.test(versions.get(index) + 1)) {
+            throw retention.newExpiredException("The version at " + Instant.ofEpochMilli(timeMillis));
+        }
+        return versions.get(index);
+    }
+
+    private static SnapshotDescriptor.Builder describeSnapshot(ManifestHeader manifest) {
+        return SnapshotDescriptor.newBuilder()
+                .setVersion(manifest.getVersion())
+                .setCommitTimeMs(manifest.getCommitTimeMs());
+    }
+
+    /** Returns the version at the end of a key that sorts newest first. */
+    static long decodeVersion(byte[] key) {
+        return Keys.invertOrder(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+    }
+
+    static byte[] encodeKey(String name, long version) {
+        return Keys.append(Keys.encode(name), Keys.invertOrder(version));
+    }
+}

@@ -1,0 +1,48 @@
+package io.varve.engine.fsck;
+
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ObjectStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Checks every reference and checksum in a store. It only reads, needs no node, and may run while nodes write. */
+public final class Fsck {
+    private static final int PARALLEL_SHARD_COUNT = 8;
+    private static final long INDEX_CACHE_BYTES = 64 << 20;
+
+    private Fsck() {}
+
+    /** Returns the report. The future fails if the store is unavailable or has no readable {@code cluster} object. */
+    public static CompletableFuture<FsckReport> checkStore(ObjectStore store, Environment environment) {
+        return ClusterIdentity.read(store, environment).thenCompose(stored -> {
+            ClusterIdentity identity = stored.orElseThrow(() ->
+                    new IllegalStateException("The store holds no Varve cluster: the object 'cluster' does not exist"));
+            StoreClient client = new StoreClient(store, identity.format(), environment);
+            return CompletableFuture.completedFuture(identity.shardCount())
+                    .thenComposeAsync(shardCount -> checkShards(client, shardCount), client.getEventLoop())
+                    .whenComplete((report, error) -> client.close());
+        });
+    }
+
+    private static CompletableFuture<FsckReport> checkShards(StoreClient store, int shardCount) {
+        ReportBuilder report = new ReportBuilder();
+        IndexCache cache = new IndexCache(INDEX_CACHE_BYTES, store.getEnvironment());
+        return Futures.runConcurrently(
+                        IntStream.range(0, shardCount).boxed().toList(),
+                        PARALLEL_SHARD_COUNT,
+                        shard -> checkShard(new ShardScanner(new ShardLog(store, shard), cache), report),
+                        store.getEventLoop())
+                .thenApply(ignored -> report.build());
+    }
+
+    private static CompletableFuture<Void> checkShard(ShardScanner scanner, ReportBuilder report) {
+        return report.catchDamage(scanner.openSnapshot()
+                .thenCompose(ignored -> new ReferenceCheck(scanner, report).checkFamilies())
+                .thenCompose(ignored -> new ListingCheck(scanner, report).checkListing()));
+    }
+}

@@ -1,0 +1,268 @@
+package io.varve.engine.fsck;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.block.Relocations;
+import io.varve.engine.catalog.Blocks;
+import io.varve.engine.catalog.PreparedCommits;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.log.SlotCopies;
+import io.varve.engine.reclaim.LogRetention;
+import io.varve.engine.state.Keys;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.Footer;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.engine.transaction.Journals;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.storage.ByteRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Reads every index entry of a shard and every object that one refers to. A failed read is damage only if a state read
+ * afterwards still has the reference: otherwise a leader has reclaimed the object meanwhile.
+ */
+final class ReferenceCheck {
+    private static final int FOOTER_SUFFIX_BYTES = 16 << 10;
+    private static final int PARALLEL_READ_COUNT = 64;
+
+    private final ShardScanner scanner;
+    private final StoreClient store;
+    private final ReportBuilder report;
+
+    /** The registered blocks minus the references to blocks. */
+    private long unreferencedBlockCount;
+
+    /** A block with its current location. */
+    private record Reference(LocatedBlock block, boolean isRegistered) {}
+
+    ReferenceCheck(ShardScanner scanner, ReportBuilder report) {
+        this.scanner = scanner;
+        this.store = scanner.getStore();
+        this.report = report;
+    }
+
+    CompletableFuture<Void> checkFamilies() {
+        List<CompletableFuture<Void>> scans =
+                Arrays.stream(Family.values()).map(this::checkFamily).toList();
+        return Futures.collectResults(scans.stream().map(report::catchDamage).toList())
+                .thenRun(() -> {
+                    if (unreferencedBlockCount > 0
+                            && scanner.isSingleSnapshot()
+                            && scans.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+                        report.addFinding(
+                                FsckReport.Kind.ORPHAN,
+                                scanner.getKey(""),
+                                unreferencedBlockCount + " registered blocks have no reference");
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> checkFamily(Family family) {
+        return switch (family) {
+            case OBJECTS -> checkEntries(family, this::checkObject);
+            case SEALS -> checkEntries(family, this::checkSeal);
+            default ->
+                scanner.scanFamily(
+                        family,
+                        value -> value.size()
+                                + decodeBlocks(family, value).stream()
+                                        .mapToLong(block -> block.getLocation().getSize())
+                                        .sum(),
+                        entries -> checkBlocks(
+                                family,
+                                entries.stream()
+                                        .filter(entry -> !decodeBlocks(family, entry.value())
+                                                .isEmpty())
+                                        .map(ShardScanner.Entry::key)
+                                        .toList()));
+        };
+    }
+
+    private static List<LocatedBlock> decodeBlocks(Family family, ByteString value) {
+        return switch (family) {
+            case BLOCKS, REMOVED_BLOCKS -> List.of(Blocks.decodeBlock(family, value));
+            case JOURNALS -> Journals.decodeBlocks(value);
+            default -> List.of();
+        };
+    }
+
+    private CompletableFuture<Void> checkEntries(
+            Family family, Function<ShardScanner.Entry, CompletableFuture<Void>> check) {
+        return scanner.scanFamily(family, ByteString::size, entries -> runChecks(entries, check));
+    }
+
+    private CompletableFuture<?> checkBlocks(Family family, List<ByteString> keys) {
+        return scanner.readSnapshot(view -> {
+                    view.prefetch(keys.stream()
+                            .<Runnable>map(key -> () -> findReferences(view, family, key))
+                            .toList());
+                    return keys.stream()
+                            .flatMap(key -> findReferences(view, family, key).stream())
+                            .toList();
+                })
+                .thenCompose(references -> runChecks(groupNeighbors(references), this::checkNeighbors));
+    }
+
+    private <T> CompletableFuture<Void> runChecks(List<T> items, Function<T, CompletableFuture<Void>> check) {
+        return Futures.runConcurrently(items, PARALLEL_READ_COUNT, check, store.getEventLoop());
+    }
+
+    /** Groups the blocks that share a read, which transfers at most twice their size. */
+    private static List<List<Reference>> groupNeighbors(List<Reference> references) {
+        List<List<Reference>> groups = new ArrayList<>();
+        BlockLocation previous = BlockLocation.getDefaultInstance();
+        for (Reference reference : references) {
+            BlockLocation location = reference.block().getLocation();
+            long gapBytes = location.getOffset() - previous.getOffset() - previous.getSize();
+            if (groups.isEmpty()
+                    || !location.getObject().equals(previous.getObject())
+                    || gapBytes < 0
+                    || gapBytes > location.getSize()) {
+                groups.add(new ArrayList<>());
+            }
+            groups.get(groups.size() - 1).add(reference);
+            previous = location;
+        }
+        return groups;
+    }
+
+    private CompletableFuture<Void> checkNeighbors(List<Reference> references) {
+        unreferencedBlockCount -= references.size();
+        return ReportBuilder.findDamage(verifyBlocks(references)).thenCompose(damage -> {
+            if (damage.isPresent() || !references.stream().allMatch(Reference::isRegistered)) {
+                return runChecks(references, this::checkBlock);
+            }
+            report.blockCount += references.size();
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private CompletableFuture<Void> verifyBlocks(List<Reference> references) {
+        BlockLocation first = references.get(0).block().getLocation();
+        BlockLocation last = references.get(references.size() - 1).block().getLocation();
+        String key = scanner.getKey(first.getObject());
+        ByteRange range = new ByteRange.Slice(
+                first.getOffset(), Math.toIntExact(last.getOffset() + last.getSize() - first.getOffset()));
+        return SlotCopies.readRange(
+                        store,
+                        key,
+                        range,
+                        Priority.BACKGROUND,
+                        (copyKey, bytes) -> references.stream()
+                                .map(reference -> extractBlock(copyKey, bytes, first.getOffset(), reference.block()))
+                                .toList())
+                .thenAcceptAsync(
+                        blocks -> blocks.forEach(block -> verifyContent(key, block)),
+                        store.getEnvironment().getBackgroundExecutor())
+                .whenCompleteAsync((ignored, error) -> {}, store.getEventLoop());
+    }
+
+    private static BlockContent extractBlock(String key, ByteBuffer range, long rangeOffset, LocatedBlock block) {
+        BlockLocation location = block.getLocation();
+        int offset = (int) Math.min(range.remaining(), location.getOffset() - rangeOffset);
+        ByteBuffer bytes =
+                range.slice(range.position() + offset, Math.min(location.getSize(), range.remaining() - offset));
+        return BlockContent.newBuilder()
+                .setBlock(block.getBlock())
+                .setData(ObjectFormat.verifyRange(key, bytes, location.getSize(), location.getChecksum()))
+                .build();
+    }
+
+    private static List<Reference> findReferences(IndexView view, Family family, ByteString key) {
+        ByteString value = view.get(family, key.toByteArray());
+        if (value == null || (family == Family.JOURNALS && !Journals.holdsReferences(view, key.toByteArray()))) {
+            return List.of();
+        }
+        return decodeBlocks(family, value).stream()
+                .filter(block -> family != Family.BLOCKS || !PreparedCommits.isUncommitted(view, key.toByteArray()))
+                .map(block -> Relocations.relocateBlock(view, block))
+                .map(block -> new Reference(block, Relocations.isRegistered(view, block.getLocation())))
+                .toList();
+    }
+
+    private CompletableFuture<Void> checkBlock(Reference reference) {
+
+        BlockLocation location = reference.block().getLocation();
+        String key = scanner.getKey(location.getObject());
+        if (!reference.isRegistered()) {
+            report.missingBlockCount++;
+            report.addDamage(new CorruptObjectException(
+                    key, "is not registered for the referenced block at offset " + location.getOffset()));
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> read = verifyBlocks(List.of(reference)).thenRun(() -> report.blockCount++);
+        return confirmDamage(read, view -> Relocations.isRegistered(view, location), damage -> {
+            report.addDamage(damage);
+            if (damage instanceof MissingObjectException) {
+                report.missingBlockCount++;
+            } else {
+                report.corruptBlockCount++;
+            }
+        });
+    }
+
+    private static void verifyContent(String key, BlockContent block) {
+        try {
+            BlockCodec.decompressBlock(block);
+        } catch (IllegalArgumentException e) {
+            throw new CorruptObjectException(key, "holds an invalid block: " + e.getMessage());
+        }
+    }
+
+    private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {
+        String name = Keys.decodeName(entry.key().toByteArray(), 0);
+        unreferencedBlockCount += BlockRegistry.countBlocks(entry.value());
+        CompletableFuture<Footer> read = SlotCopies.readAnyCopy(
+                scanner.getKey(name),
+                key -> store.readFooter(key, FOOTER_SUFFIX_BYTES, Priority.BACKGROUND)
+                        .thenApply(stored -> stored.filter(footer -> footer.type() != ObjectType.SEAL)));
+        return confirmDamage(
+                read.thenAccept(footer -> {}), view -> BlockRegistry.isRegistered(view, name), report::addDamage);
+    }
+
+    private CompletableFuture<Void> checkSeal(ShardScanner.Entry entry) {
+        return runChecks(
+                LogRetention.getSealNames(entry.key().toByteArray(), entry.value()),
+                name -> report.catchDamage(verifyFooter(scanner, name)));
+    }
+
+    static CompletableFuture<Void> verifyFooter(ShardScanner scanner, String name) {
+        String key = scanner.getKey(name);
+        return scanner.getStore()
+                .readFooter(key, FOOTER_SUFFIX_BYTES, Priority.BACKGROUND)
+                .thenAccept(footer -> {
+                    if (footer.isEmpty()) {
+                        throw new MissingObjectException(key);
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> confirmDamage(
+            CompletableFuture<Void> read,
+            Function<IndexView, Boolean> isReferenced,
+            Consumer<CorruptObjectException> onDamage) {
+        return ReportBuilder.findDamage(read)
+                .thenCompose(damage -> damage.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : scanner.readLatest(isReferenced).thenAccept(isConfirmed -> {
+                            if (isConfirmed) {
+                                onDamage.accept(damage.get());
+                            }
+                        }));
+    }
+}

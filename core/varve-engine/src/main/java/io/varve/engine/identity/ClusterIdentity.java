@@ -1,0 +1,103 @@
+package io.varve.engine.identity;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.ClusterFooter;
+import io.varve.engine.format.RootFooter;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The settings that are fixed when a store is initialized. */
+public record ClusterIdentity(ObjectFormat format, int shardCount) {
+    public static final int MAX_SHARD_COUNT = 4096;
+
+    private static final String KEY = "cluster";
+
+    /** Reads the identity. The result is empty if the store is not initialized. */
+    public static CompletableFuture<Optional<ClusterIdentity>> read(ObjectStore store, Environment environment) {
+        return new StoreClient(store, new ObjectFormat(0), environment)
+                .readObject(KEY, ByteRange.all(), Priority.BACKGROUND, ClusterIdentity::decodeIdentity);
+    }
+
+    /** Reads the identity, after initializing the store if needed. Any number of processes may do so at once. */
+    public static CompletableFuture<ClusterIdentity> readOrCreate(
+            ObjectStore store, Environment environment, int shardCountIfNew) {
+        checkArgument(
+                isValidShardCount(shardCountIfNew),
+                "Shard count %s is not between 1 and %s",
+                shardCountIfNew,
+                MAX_SHARD_COUNT);
+        return read(store, environment)
+                .thenCompose(existing -> existing.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> initializeStore(store, environment, shardCountIfNew)
+                                .thenCompose(ignored -> read(store, environment))
+                                .thenApply(created -> created.orElseThrow(() -> new MissingObjectException(KEY)))));
+    }
+
+    /**
+     * The first root of shard 0 decides the cluster id. Once that shard has had a leader, the identity was written, and
+     * another one with a different shard count would hide existing databases.
+     */
+    private static CompletableFuture<?> initializeStore(ObjectStore store, Environment environment, int shardCount) {
+        StoreClient client =
+                new StoreClient(store, new ObjectFormat(environment.getRandom().nextLong()), environment);
+        String key = ShardLayout.getRootKey(0);
+        return new ShardLog(client, 0)
+                .createRoot()
+                .thenCompose(ignored -> client.readObject(key, ByteRange.all(), Priority.BACKGROUND, object -> {
+                    ObjectFormat format = ObjectFormat.detectFormat(key, object);
+                    RootFooter footer = format.decodeFooter(key, object).parse(ObjectType.ROOT, RootFooter.parser());
+                    return new FirstRoot(format, footer.getEpoch().getNumber() > 0);
+                }))
+                .thenApply(root -> root.orElseThrow(() -> new MissingObjectException(key)))
+                .thenCompose(root -> root.hasHadLeader()
+                        ? CompletableFuture.completedFuture(null)
+                        : createObjects(new StoreClient(store, root.format(), environment), shardCount));
+    }
+
+    /** Roots are created first, so that a missing root in an initialized store is an error and not an empty shard. */
+    private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount) {
+        ByteString footer =
+                ClusterFooter.newBuilder().setShardCount(shardCount).build().toByteString();
+        ByteBuffer object = client.getFormat().encodeObject(KEY, ObjectType.CLUSTER, List.of(), footer);
+        return Futures.collectResults(IntStream.range(0, shardCount)
+                        .mapToObj(shard -> new ShardLog(client, shard).createRoot())
+                        .toList())
+                .thenCompose(ignored -> client.createObject(KEY, object, Priority.FOREGROUND))
+                .thenAccept(token -> {});
+    }
+
+    private static ClusterIdentity decodeIdentity(StoredObject object) {
+        ObjectFormat format = ObjectFormat.detectFormat(KEY, object);
+        int shardCount = format.decodeFooter(KEY, object)
+                .parse(ObjectType.CLUSTER, ClusterFooter.parser())
+                .getShardCount();
+        if (!isValidShardCount(shardCount)) {
+            throw new CorruptObjectException(KEY, "has the invalid shard count " + shardCount);
+        }
+        return new ClusterIdentity(format, shardCount);
+    }
+
+    private static boolean isValidShardCount(int shardCount) {
+        return shardCount >= 1 && shardCount <= MAX_SHARD_COUNT;
+    }
+
+    private record FirstRoot(ObjectFormat format, boolean hasHadLeader) {}
+}

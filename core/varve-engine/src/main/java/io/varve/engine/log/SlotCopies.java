@@ -1,0 +1,66 @@
+package io.varve.engine.log;
+
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.storage.ByteRange;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * Reads objects that hold blocks. A reference to a segment names the first key of its slot, but the segment may have
+ * reached only a later key, and the first may then be absent or hold a seal (R3).
+ */
+public final class SlotCopies {
+    /** A trailer and a {@code StoredEpoch}. A segment with blocks is larger, because its records contain its name. */
+    private static final int MAX_SEAL_BYTES = ObjectFormat.TRAILER_BYTES + 20;
+
+    private SlotCopies() {}
+
+    /** Returns whether a key of a slot whose segment has blocks holds that segment, and not a seal. */
+    public static boolean isSegmentSize(long objectSize) {
+        return objectSize > MAX_SEAL_BYTES;
+    }
+
+    /** Reads and decodes a range of the object {@code key}. {@code decoder} receives the key of the copy. */
+    public static <T> CompletableFuture<T> readRange(
+            StoreClient store,
+            String key,
+            ByteRange range,
+            Priority priority,
+            BiFunction<String, ByteBuffer, T> decoder) {
+        return readAnyCopy(
+                key,
+                copyKey -> store.readObject(
+                                copyKey,
+                                range,
+                                priority,
+                                object -> isSegmentSize(object.objectSize()) || !ShardLayout.isSlotKey(key)
+                                        ? Optional.of(decoder.apply(copyKey, object.bytes()))
+                                        : Optional.<T>empty())
+                        .thenApply(result -> result.flatMap(Function.identity())));
+    }
+
+    /** Returns the first result of {@code reader} for a copy of {@code key}, or fails with {@link MissingObjectException}. */
+    public static <T> CompletableFuture<T> readAnyCopy(
+            String key, Function<String, CompletableFuture<Optional<T>>> reader) {
+        return reader.apply(key)
+                .thenCompose(result -> result.isEmpty() && ShardLayout.isSlotKey(key)
+                        ? readDescending(key, ShardLayout.MAX_KEYS_PER_SLOT - 1, reader)
+                        : CompletableFuture.completedFuture(result))
+                .thenApply(result -> result.orElseThrow(() -> new MissingObjectException(key)));
+    }
+
+    /** A copy is deleted only once a lower key holds one (R14), so a descending search cannot miss them all. */
+    private static <T> CompletableFuture<Optional<T>> readDescending(
+            String key, int keyIndex, Function<String, CompletableFuture<Optional<T>>> reader) {
+        return reader.apply(ShardLayout.getCopyName(key, keyIndex))
+                .thenCompose(result -> result.isEmpty() && keyIndex > 0
+                        ? readDescending(key, keyIndex - 1, reader)
+                        : CompletableFuture.completedFuture(result));
+    }
+}

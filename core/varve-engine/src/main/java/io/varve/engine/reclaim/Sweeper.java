@@ -1,0 +1,138 @@
+package io.varve.engine.reclaim;
+
+import io.varve.engine.block.SweepSchedule;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.log.EpochId;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.state.StateMachine;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ListPage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Lists directories of a shard and deletes the objects that the leader's durable state proves to be garbage (R14). */
+public final class Sweeper {
+    /** What the leader has published. */
+    public interface Checkpoints {
+        /** Returns the last root that this leader is known to have written. */
+        Root getRoot();
+
+        /** Returns the index files that this root, an unsettled swap or a future swap can name. */
+        Set<String> getNeededFiles();
+    }
+
+    private final StoreClient store;
+    private final String shardPrefix;
+    private final StateMachine stateMachine;
+    private final Checkpoints checkpoints;
+    private final Duration interval;
+
+    /** Replaced index files stay for one more round, so that readers of the previous checkpoint rarely lose them. */
+    private Set<String> replacedFiles = new HashSet<>();
+
+    private long sweptRevision = -1;
+    private long idleRoundCount;
+
+    public Sweeper(ShardLog log, StateMachine stateMachine, Checkpoints checkpoints, Duration interval) {
+        this.store = log.store();
+        this.shardPrefix = ShardLayout.getShardPrefix(log.shard());
+        this.stateMachine = stateMachine;
+        this.checkpoints = checkpoints;
+        this.interval = interval;
+    }
+
+    /** Runs the queued sweeps that are due. A sweep that fails stays due. */
+    public CompletableFuture<Void> sweepDueDirectories() {
+        return stateMachine
+                .decide(SweepSchedule::findDueSweeps)
+                .thenCompose(sweeps -> sweeps.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : Futures.collectResults(
+                                        sweeps.stream().map(this::runSweep).toList())
+                                .thenCompose(ignored -> sweepDueDirectories()));
+    }
+
+    /** Sweeps the index and the checkpoint's log directory: after each checkpoint, and at doubling ages without one. */
+    public CompletableFuture<Void> sweepBehindCheckpoint() {
+        Root root = checkpoints.getRoot();
+        idleRoundCount = root.revision() == sweptRevision && replacedFiles.isEmpty() ? idleRoundCount + 1 : 0;
+        if (Long.bitCount(idleRoundCount) > 1) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(sweepIndex(), sweepDirectory(ShardLayout.getSlotDirectory(root.checkpoint())))
+                .thenRun(() -> sweptRevision = root.revision());
+    }
+
+    private CompletableFuture<Boolean> runSweep(SweepSchedule.Sweep sweep) {
+        return sweepDirectory(sweep.entry().getDirectory())
+                .thenCompose(ignored ->
+                        stateMachine.decide(decision -> SweepSchedule.completeSweep(decision, sweep, interval)));
+    }
+
+    private CompletableFuture<Void> sweepDirectory(String directory) {
+        DuplicateFinder duplicateFinder = new DuplicateFinder(shardPrefix);
+        return store.listPages(shardPrefix + directory, page -> {
+            Set<String> duplicates = duplicateFinder.findDuplicates(page);
+            List<String> names = Stream.concat(getNames(page).stream(), duplicates.stream())
+                    .distinct()
+                    .toList();
+            // The judgement is a decision without records, so it waits until the state that it read is durable.
+            return stateMachine
+                    .decide(decision -> findGarbage(decision.getView(), names, duplicates))
+                    .thenCompose(this::deleteNames);
+        });
+    }
+
+    private List<String> findGarbage(IndexView view, List<String> names, Set<String> duplicates) {
+        view.prefetch(names.stream()
+                .<Runnable>map(name -> () -> isGarbage(view, name, duplicates))
+                .toList());
+        return names.stream().filter(name -> isGarbage(view, name, duplicates)).toList();
+    }
+
+    private boolean isGarbage(IndexView view, String name, Set<String> duplicates) {
+        return LogRetention.isGarbage(view, checkpoints.getRoot().checkpoint(), name, duplicates.contains(name))
+                || UploadGenerations.isGarbage(view, name);
+    }
+
+    private CompletableFuture<Void> sweepIndex() {
+        Set<String> previouslyReplaced = replacedFiles;
+        replacedFiles = new HashSet<>();
+        return store.listPages(shardPrefix + ShardLayout.INDEX_DIRECTORY, page -> {
+            Set<String> neededFiles = checkpoints.getNeededFiles();
+            List<String> garbage = new ArrayList<>();
+            for (String name : getNames(page)) {
+                if (isOwnOrEarlierFile(name) && !neededFiles.contains(name)) {
+                    (previouslyReplaced.contains(name) ? garbage : replacedFiles).add(name);
+                }
+            }
+            return deleteNames(garbage);
+        });
+    }
+
+    private boolean isOwnOrEarlierFile(String name) {
+        EpochId ownEpoch = checkpoints.getRoot().epoch();
+        return ShardLayout.parseIndexEpoch(name)
+                .filter(epoch -> epoch.equals(ownEpoch) || epoch.number() < ownEpoch.number())
+                .isPresent();
+    }
+
+    private List<String> getNames(ListPage page) {
+        return page.entries().stream()
+                .map(entry -> entry.key().substring(shardPrefix.length()))
+                .toList();
+    }
+
+    private CompletableFuture<Void> deleteNames(List<String> names) {
+        return store.deleteObjects(
+                names.stream().map(name -> shardPrefix + name).toList());
+    }
+}

@@ -1,0 +1,82 @@
+package io.varve.engine.reclaim;
+
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.block.SweepSchedule;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.ShardCounter;
+import io.varve.engine.state.StateMachine;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Hands out upload generations during one epoch, and retires them. Below the horizon no object can be registered any
+ * more, which proves that an unregistered one is garbage (R14). Confined to the shard's event loop.
+ */
+public final class UploadGenerations {
+    private static final long UNKNOWN = -1;
+    private static final long MIN_ROTATION_MILLIS = 2000;
+
+    private final StateMachine stateMachine;
+
+    /** The least time that an upload has between getting its generation and being registered. */
+    private final long rotationMillis;
+
+    private long durableGeneration = UNKNOWN;
+    private long usedGeneration = UNKNOWN;
+
+    public UploadGenerations(StateMachine stateMachine, Duration sweepInterval) {
+        this.stateMachine = stateMachine;
+        this.rotationMillis = Math.max(MIN_ROTATION_MILLIS, 2 * sweepInterval.toMillis());
+    }
+
+    /** Returns a generation to upload under. It is durable, so every later leader knows that it needs a sweep. */
+    public long acquireGeneration(IndexView view) {
+        loadGeneration(view);
+        usedGeneration = durableGeneration;
+        return durableGeneration;
+    }
+
+    /** Retires the previous generation, and ends the current one if it was used. Calls must not overlap. */
+    public CompletableFuture<Void> rotateIfDue() {
+        return stateMachine.decide(this::decideRotation).thenAccept(generation -> durableGeneration = generation);
+    }
+
+    /** Returns whether {@code name} is a block object that is not referenced and never can be. */
+    public static boolean isGarbage(IndexView view, String name) {
+        return ShardLayout.parseGeneration(name)
+                        .filter(generation -> generation < ShardCounter.UPLOAD_HORIZON.get(view))
+                        .isPresent()
+                && !BlockRegistry.isRegistered(view, name);
+    }
+
+    private long decideRotation(Decision decision) {
+        IndexView view = decision.getView();
+        loadGeneration(view);
+        long generation = ShardCounter.UPLOAD_GENERATION.get(view);
+        long horizon = ShardCounter.UPLOAD_HORIZON.get(view);
+        long nowMillis = decision.getShardTimeMillis();
+        long nextGeneration = usedGeneration == generation ? generation + 1 : generation;
+        if (horizon == nextGeneration || nowMillis - ShardCounter.UPLOAD_ROTATION_TIME.get(view) < rotationMillis) {
+            return generation;
+        }
+        WriteBatch batch = decision.getBatch();
+        for (long retired = horizon; retired < generation; retired++) {
+            SweepSchedule.addSweep(batch, ShardLayout.getDataDirectory(retired), nowMillis);
+        }
+        ShardCounter.UPLOAD_HORIZON.set(batch, generation);
+        ShardCounter.UPLOAD_GENERATION.set(batch, nextGeneration);
+        ShardCounter.UPLOAD_ROTATION_TIME.set(batch, nowMillis);
+        return nextGeneration;
+    }
+
+    private void loadGeneration(IndexView view) {
+        if (durableGeneration == UNKNOWN) {
+            durableGeneration = ShardCounter.UPLOAD_GENERATION.get(view);
+            // The previous leader may have handed it out.
+            usedGeneration = durableGeneration;
+        }
+    }
+}

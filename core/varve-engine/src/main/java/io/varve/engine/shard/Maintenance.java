@@ -1,0 +1,124 @@
+package io.varve.engine.shard;
+
+import static com.google.common.collect.Comparators.min;
+
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexWriter;
+import io.varve.engine.ledger.RequestLedger;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.reclaim.Releaser;
+import io.varve.engine.reclaim.Sweeper;
+import io.varve.engine.reclaim.UploadGenerations;
+import io.varve.engine.transaction.TransactionTimers;
+import io.varve.protocol.runtime.Futures;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a leader's periodic work until its epoch ends: checkpoints, ledger trimming, lease expiry and sweeps. */
+final class Maintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
+    private static final Duration MIN_CHECKPOINT_SPACING = Duration.ofSeconds(1);
+    private static final Duration MAX_TRIM_INTERVAL = Duration.ofMinutes(10);
+    private static final int TRIMS_PER_RETENTION = 4;
+    private static final Duration TIMER_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_CLOCK_SAVE_DELAY = Duration.ofSeconds(16);
+
+    private final Epoch epoch;
+    private final IndexWriter indexWriter;
+    private final IndexPressure pressure;
+
+    Maintenance(Epoch epoch, Root root, ShardContext context, UploadGenerations uploadGenerations) {
+        EngineOptions options = context.options();
+        this.epoch = epoch;
+        this.indexWriter =
+                new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
+        this.pressure = new IndexPressure(epoch.getIndex(), indexWriter, context.freeMemoryTableBytes());
+        Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
+        Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
+        Duration retention = options.ledgerRetention();
+
+        repeatTask(
+                "checkpoint", min(options.checkpointInterval(), MIN_CHECKPOINT_SPACING), checkpointer::checkpointIfDue);
+        repeatTask(
+                "ledger trim",
+                min(retention.dividedBy(TRIMS_PER_RETENTION), MAX_TRIM_INTERVAL),
+                () -> trimLedger(retention));
+        repeatTask(
+                "transaction timer",
+                TIMER_INTERVAL,
+                new TransactionTimers(epoch, epoch.getClock()::getGraceMillis, retention)::runDueTimers);
+        repeatTask("upload rotation", TIMER_INTERVAL, uploadGenerations::rotateIfDue);
+        tickClock();
+        saveClockAfter(ShardClock.TICK_INTERVAL);
+        repeatTask(
+                "release",
+                options.sweepInterval(),
+                new Releaser(epoch.getLog(), epoch, uploadGenerations, indexWriter, options.index())::runRound);
+        // The first round is early, so that leaders with short epochs still reclaim.
+        repeatTask(
+                "queued sweep",
+                min(TIMER_INTERVAL, options.sweepInterval()),
+                options.sweepInterval(),
+                sweeper::sweepDueDirectories);
+        repeatTask("checkpoint sweep", options.sweepInterval(), sweeper::sweepBehindCheckpoint);
+    }
+
+    IndexPressure getPressure() {
+        return pressure;
+    }
+
+    void close() {
+        pressure.close();
+        indexWriter.close();
+    }
+
+    private void tickClock() {
+        if (!epoch.hasEnded()) {
+            epoch.getClock().advanceTime();
+            epoch.getLog().store().getEventLoop().schedule(ShardClock.TICK_INTERVAL.toNanos(), this::tickClock);
+        }
+    }
+
+    /** Saves the clock at doubling ages of the epoch. Otherwise repeated failovers would stop an idle shard's time. */
+    private void saveClockAfter(Duration delay) {
+        if (epoch.hasEnded() || delay.compareTo(MAX_CLOCK_SAVE_DELAY) > 0) {
+            return;
+        }
+        epoch.getLog().store().getEventLoop().schedule(delay.toNanos(), () -> {
+            epoch.saveClock();
+            saveClockAfter(delay.multipliedBy(2));
+        });
+    }
+
+    private CompletableFuture<Void> trimLedger(Duration retention) {
+        return epoch.decide(decision -> RequestLedger.trimEntries(decision, retention))
+                .thenAccept(firstDeadKey -> indexWriter.discardFrom(Family.LEDGER, firstDeadKey));
+    }
+
+    private void repeatTask(String name, Duration interval, Supplier<CompletableFuture<Void>> task) {
+        repeatTask(name, interval, interval, task);
+    }
+
+    private void repeatTask(String name, Duration delay, Duration interval, Supplier<CompletableFuture<Void>> task) {
+        long jitterNanos = epoch.getEnvironment().getRandom().nextLong(delay.toNanos() / 4 + 1);
+        epoch.getLog().store().getEventLoop().schedule(delay.toNanos() + jitterNanos, () -> {
+            if (epoch.hasEnded()) {
+                return;
+            }
+            task.get().whenComplete((ignored, error) -> {
+                if (error != null && !epoch.hasEnded()) {
+                    LOGGER.warn(
+                            "Shard {} will retry a failed {}: {}",
+                            epoch.getLog().shard(),
+                            name,
+                            Futures.unwrapCause(error).toString());
+                }
+                repeatTask(name, interval, task);
+            });
+        });
+    }
+}

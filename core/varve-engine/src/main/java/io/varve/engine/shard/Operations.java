@@ -1,0 +1,119 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.catalog.Blocks;
+import io.varve.engine.catalog.Committer;
+import io.varve.engine.catalog.Databases;
+import io.varve.engine.catalog.Expiry;
+import io.varve.engine.catalog.History;
+import io.varve.engine.catalog.Restorer;
+import io.varve.engine.catalog.Tables;
+import io.varve.engine.catalog.Tags;
+import io.varve.engine.catalog.Versions;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.ledger.Deduplicator;
+import io.varve.engine.ledger.Outcomes;
+import io.varve.engine.log.LeadershipLostException;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Query;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.transaction.TransactionQueries;
+import io.varve.engine.transaction.Transactions;
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.storage.StorageException;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps each request to the function that answers it, and each exception to a failure response. */
+final class Operations {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Operations.class);
+
+    private Operations() {}
+
+    static Response decideMutation(Decision decision, Request request) {
+        if (request.hasResolve()) {
+            return Outcomes.resolveOutcome(decision, request);
+        }
+        Response response = Deduplicator.executeOnce(decision, request, Operations::executeMutation);
+        if (request.getCommit().hasTransaction() && response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
+            Transactions.fenceCommitAttempts(decision, request);
+        }
+        return response;
+    }
+
+    private static Response executeMutation(Decision decision, Request request) {
+        return switch (request.getOperationCase()) {
+            case COMMIT ->
+                request.getCommit().hasTransaction()
+                        ? Transactions.commitTransaction(decision, request)
+                        : Committer.decideCommit(decision, request);
+            case BEGIN_TRANSACTION -> Transactions.beginTransaction(decision, request);
+            case STAGE_BATCH -> Transactions.stageBatch(decision, request);
+            case RENEW_TRANSACTION -> Transactions.renewTransaction(decision, request);
+            case ROLLBACK_TRANSACTION -> Transactions.rollBackTransaction(decision, request);
+            case RESUME_TRANSACTION -> Transactions.resumeTransaction(decision, request);
+            case ABORT_TRANSACTION -> Transactions.abortTransaction(decision, request);
+            case CREATE_TAG -> Tags.createTag(decision, request);
+            case DELETE_TAG -> Tags.deleteTag(decision, request);
+            case RESTORE -> Restorer.decideRestore(decision, request);
+            case EXPIRE_VERSIONS ->
+                Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));
+            case CREATE_DATABASE -> Databases.createDatabase(decision, request);
+            case DROP_DATABASE -> {
+                Transactions.abortAllTransactions(decision, request.getDatabase());
+                yield Databases.dropDatabase(
+                        decision,
+                        request,
+                        findMinBaseVersion(decision.getView(), request).isPresent());
+            }
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a mutation");
+        };
+    }
+
+    static Response answerQuery(Query query, Request request) {
+        return switch (request.getOperationCase()) {
+            case GET_SNAPSHOT -> Versions.getSnapshot(query, request);
+            case LIST_HISTORY -> History.listHistory(query, request);
+            case WATCH -> History.listChanges(query, request);
+            case LIST_TAGS -> Tags.listTags(query, request);
+            case ESTIMATE_RELEASE ->
+                Expiry.estimateRelease(query, request, findMinBaseVersion(query.getView(), request));
+            case LIST_TABLES -> Tables.listTables(query, request);
+            case LIST_BLOCKS -> Blocks.listBlocks(query, request);
+            case READ_BLOCK -> Blocks.locateBlock(query, request);
+            case LIST_DATABASES -> Databases.listDatabases(query, request);
+            case GET_TRANSACTION -> TransactionQueries.getTransaction(query, request);
+            case LIST_TRANSACTIONS -> TransactionQueries.listTransactions(query, request);
+            case LIST_BATCHES -> TransactionQueries.listBatches(query, request);
+            case GET_OUTCOME -> Outcomes.getOutcome(query, request);
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a read");
+        };
+    }
+
+    /** Store errors can arise only while a decision loads pages, before it has records. Anything else is uncertain. */
+    static Response describeError(Throwable error) {
+        Throwable cause = Futures.unwrapCause(error);
+        String message = String.valueOf(cause.getMessage());
+        if (cause instanceof FailureException exception) {
+            return Failures.newResponse(exception.getFailure().toBuilder());
+        } else if (cause instanceof LeadershipLostException) {
+            return Failures.newResponse(FailureCode.LEADERSHIP_LOST, message);
+        } else if (cause instanceof CorruptObjectException) {
+            return Failures.newResponse(FailureCode.CORRUPT_DATA, message);
+        } else if (cause instanceof StorageException) {
+            return Failures.newResponse(FailureCode.STORE_UNAVAILABLE, message);
+        }
+        LOGGER.error("Request failed unexpectedly", cause);
+        return Failures.newResponse(FailureCode.INTERNAL, cause.toString());
+    }
+
+    private static OptionalLong findMinBaseVersion(IndexView view, Request request) {
+        return Transactions.findMinBaseVersion(view, request.getDatabase());
+    }
+}

@@ -1,0 +1,199 @@
+package io.varve.engine.store;
+
+import com.google.common.primitives.Doubles;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Decides when to repeat a store request that is still unanswered, from the latencies that this process has observed.
+ * One instance serves all shards of a node. Thread-safe.
+ */
+public final class HedgePolicy {
+    /** Requests below this size form size class 0. Each further class doubles the size. */
+    private static final int SMALL_REQUEST_BYTES = 128 << 10;
+
+    private static final int SIZE_CLASS_COUNT = 12;
+    private static final long INITIAL_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Below this latency, scheduling noise dominates and a hedge only adds load. */
+    private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final double MAX_CREDIT = 1000;
+    private static final int CONFLICT_SAMPLE_COUNT = 32;
+
+    /** While the store refuses overlapping writes, one hedge in this many is still sent, to notice a change. */
+    private static final int CONFLICT_PROBE_INTERVAL = 64;
+
+    /** The bandwidth that a node may spend on simultaneous copies: about 1 Gbit/s. */
+    private static final long COPY_BYTES_PER_SECOND = 128 << 20;
+
+    private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The segments of two busy shards. On a node with more, five copies would cost too much CPU time. */
+    private static final int MAX_DENSE_SEGMENTS_PER_WINDOW = 100;
+
+    /** The share of first read-backs that should miss. Each miss of a bulk write costs a hedge and its bytes. */
+    private static final double READ_BACK_MISS_SHARE = 0.21;
+
+    private static final double MIN_READ_BACK_FACTOR = 0.1;
+    private static final double MAX_READ_BACK_FACTOR = 2;
+    private static final double READ_BACK_FACTOR_STEP = 0.05;
+
+    private final CongestionDetector congestion = new CongestionDetector();
+    private final List<LatencyWindow> readLatencies = newWindows();
+    private final List<LatencyWindow> writeLatencies = newWindows();
+
+    /** The number of hedges that may start. Only completed operations add to it, so an outage stops hedging. */
+    private double credit = MAX_CREDIT;
+
+    /** For each priority, the delay of a write's first read-back, as a multiple of the median latency of its size. */
+    private final Map<Priority, Double> readBackFactors = new EnumMap<>(Priority.class);
+
+    private volatile double conflictRate;
+    private long conflictingHedgeCount;
+    private long windowStartNanos;
+    private long windowBytes;
+    private int windowSegmentCount;
+    private int previousSegmentCount;
+    private double segmentBytesPerSecond;
+
+    HedgePolicy(long nowNanos) {
+        windowStartNanos = nowNanos;
+    }
+
+    /** Returns the median latency of a small write. */
+    public long getWriteLatencyNanos() {
+        return writeLatencies.get(0).getCurrentMedianNanos();
+    }
+
+    /** Returns the median latency of a small read. */
+    public long getReadLatencyNanos() {
+        return readLatencies.get(0).getCurrentMedianNanos();
+    }
+
+    /** Returns whether the store runs overlapping writes to one key, without which a hedge cannot win. */
+    private boolean acceptsOverlappingWrites() {
+        return conflictRate < 0.5;
+    }
+
+    /** Returns the recent share of overlapping writes that the store refused for that reason. */
+    public double getConflictRate() {
+        return conflictRate;
+    }
+
+    /** Counts a segment, and returns {@code priority} or a lower one whose copies fit the node's budgets. */
+    public synchronized Priority limitPriority(Priority priority, long segmentBytes, long nowNanos) {
+        windowBytes += segmentBytes;
+        windowSegmentCount++;
+        long elapsedNanos = nowNanos - windowStartNanos;
+        if (elapsedNanos >= RATE_WINDOW_NANOS) {
+            segmentBytesPerSecond = 1e9 * windowBytes / elapsedNanos;
+            previousSegmentCount = windowSegmentCount;
+            windowStartNanos = nowNanos;
+            windowBytes = 0;
+            windowSegmentCount = 0;
+        }
+        boolean hasFewSegments = Math.max(previousSegmentCount, windowSegmentCount) <= MAX_DENSE_SEGMENTS_PER_WINDOW;
+        for (Priority candidate : EnumSet.range(priority, Priority.CRITICAL_BULK)) {
+            if (segmentBytesPerSecond * (candidate.copyCount - 1) <= COPY_BYTES_PER_SECOND
+                    && (hasFewSegments || candidate != Priority.CRITICAL_DENSE)) {
+                return candidate;
+            }
+        }
+        return Priority.CRITICAL_BULK;
+    }
+
+    /** Returns the delay between attempt number {@code attemptCount}, counted from 1, and its hedge. */
+    long getHedgeDelayNanos(RequestClass request, int attemptCount) {
+        Priority priority = request.priority();
+        if (priority.hedgeShare == 0 || attemptCount > Math.max(2, priority.copyCount)) {
+            return getStallTimeoutNanos(request, attemptCount);
+        }
+        LatencyWindow latencies = getWindow(request);
+        if (attemptCount < priority.copyCount && latencies.getQuantileNanos(0.5) > MIN_HEDGE_DELAY_NANOS) {
+            return 0;
+        }
+        return Math.max(MIN_HEDGE_DELAY_NANOS, latencies.getQuantileNanos(priority.hedgeQuantile));
+    }
+
+    /** Returns the delay of a write's first {@link ReadBack}, or 0 if it gets none. */
+    synchronized long getReadBackDelayNanos(RequestClass request) {
+        long medianNanos = getWindow(request).getQuantileNanos(0.5);
+        if (!request.priority().isCritical()
+                || medianNanos <= MIN_HEDGE_DELAY_NANOS
+                || credit < 0
+                || congestion.getQueueingNanos(request) > 0) {
+            return 0;
+        }
+        return (long) (medianNanos * getReadBackFactor(request.priority()));
+    }
+
+    /** Records the result of a first read-back. The delay converges to that of {@link #READ_BACK_MISS_SHARE}. */
+    synchronized void recordReadBack(Priority priority, boolean isVisible) {
+        double factor = getReadBackFactor(priority)
+                * (1 + READ_BACK_FACTOR_STEP * ((isVisible ? 0 : 1) - READ_BACK_MISS_SHARE));
+        readBackFactors.put(priority, Doubles.constrainToRange(factor, MIN_READ_BACK_FACTOR, MAX_READ_BACK_FACTOR));
+    }
+
+    private double getReadBackFactor(Priority priority) {
+        return readBackFactors.getOrDefault(priority, 1.0 / priority.copyCount);
+    }
+
+    /** Returns how long an attempt may stay unanswered before it is repeated even without credit. */
+    long getStallTimeoutNanos(RequestClass request, int attemptCount) {
+        long timeoutNanos =
+                Math.max(MIN_STALL_TIMEOUT_NANOS, 4 * getWindow(request).getQuantileNanos(0.95));
+        return timeoutNanos << Math.min(Math.max(0, attemptCount - request.priority().copyCount - 1), 3);
+    }
+
+    synchronized boolean tryAcquireHedge(boolean isOverlappingWrite) {
+        boolean isConflicting = isOverlappingWrite && !acceptsOverlappingWrites();
+        if (credit < 1 || (isConflicting && ++conflictingHedgeCount % CONFLICT_PROBE_INTERVAL != 0)) {
+            return false;
+        }
+        credit--;
+        return true;
+    }
+
+    synchronized void recordCompletion(RequestClass request) {
+        credit = Math.min(MAX_CREDIT, credit + request.priority().copyCount - 1 + request.priority().hedgeShare);
+    }
+
+    synchronized void recordThrottling() {
+        credit = -MAX_CREDIT;
+    }
+
+    /** Records whether a write that overlapped another one to its key was refused for that reason. */
+    synchronized void recordOverlap(boolean isConflict) {
+        conflictRate += ((isConflict ? 1 : 0) - conflictRate) / CONFLICT_SAMPLE_COUNT;
+    }
+
+    void recordLatency(RequestClass request, long latencyNanos) {
+        getWindow(request).addSample(latencyNanos);
+        congestion.recordLatency(request, latencyNanos);
+    }
+
+    /** Returns the age below which an unanswered attempt is not repeated, whatever the other delays are. */
+    long getMinRepeatAgeNanos(RequestClass request) {
+        return 3 * congestion.getQueueingNanos(request);
+    }
+
+    private LatencyWindow getWindow(RequestClass request) {
+        int sizeClass = Integer.SIZE - Integer.numberOfLeadingZeros(request.byteCount() / SMALL_REQUEST_BYTES);
+        return (request.isWrite() ? writeLatencies : readLatencies).get(Math.min(sizeClass, SIZE_CLASS_COUNT - 1));
+    }
+
+    private static List<LatencyWindow> newWindows() {
+        return IntStream.rangeClosed(1, SIZE_CLASS_COUNT)
+                .mapToObj(multiplier -> new LatencyWindow(multiplier * INITIAL_LATENCY_NANOS))
+                .toList();
+    }
+
+    /** The properties of a request that decide its expected latency and its hedging. */
+    record RequestClass(boolean isWrite, int byteCount, Priority priority) {}
+}

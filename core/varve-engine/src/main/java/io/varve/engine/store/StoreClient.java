@@ -1,0 +1,199 @@
+package io.varve.engine.store;
+
+import com.google.common.collect.Lists;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds hedging, retries, the settling of writes and the object format to an {@link ObjectStore}. Any thread may call it.
+ * Every future completes on its event loop, and cancelling a write's future stops further attempts.
+ */
+public final class StoreClient implements AutoCloseable {
+    private final ObjectStore store;
+    private final ObjectFormat format;
+    private final Environment environment;
+    private final EventLoop eventLoop;
+    private final HedgePolicy hedgePolicy;
+    private final RetryBudget retryBudget;
+    private final CpuMonitor cpuMonitor;
+    private final @Nullable StoreClient parent;
+    private volatile boolean isClosed;
+
+    public StoreClient(ObjectStore store, ObjectFormat format, Environment environment) {
+        this(store, format, environment, environment.newEventLoop(), new HedgePolicy(environment.nanoTime()), null);
+    }
+
+    private StoreClient(
+            ObjectStore store,
+            ObjectFormat format,
+            Environment environment,
+            EventLoop eventLoop,
+            HedgePolicy hedgePolicy,
+            @Nullable StoreClient parent) {
+        this.store = store;
+        this.format = format;
+        this.environment = environment;
+        this.eventLoop = eventLoop;
+        this.hedgePolicy = hedgePolicy;
+        this.retryBudget = parent == null ? new RetryBudget(environment, eventLoop) : parent.retryBudget;
+        this.cpuMonitor = parent == null ? new CpuMonitor(environment) : parent.cpuMonitor;
+        this.parent = parent;
+    }
+
+    /** Returns a client on {@code childLoop} that shares this one's hedge policy and can be closed on its own. */
+    public StoreClient newChild(EventLoop childLoop) {
+        return new StoreClient(store, format, environment, childLoop, hedgePolicy, this);
+    }
+
+    /**
+     * Reads a range and decodes it. The result is empty if the key is absent. After a few failed attempts the future
+     * fails with {@link StorageException} or with the exception of {@code decoder}.
+     */
+    public <T> CompletableFuture<Optional<T>> readObject(
+            String key, ByteRange range, Priority priority, Function<StoredObject, T> decoder) {
+        return new ReadOperation<>(this, key, range, priority, decoder).start();
+    }
+
+    /** Reads an object's footer: in one request if it fits in the last {@code suffixSize} bytes, otherwise in two. */
+    public CompletableFuture<Optional<Footer>> readFooter(String key, int suffixSize, Priority priority) {
+        return readObject(key, new ByteRange.Suffix(suffixSize), priority, suffix -> {
+                    int requiredSize = ObjectFormat.getRequiredSuffixSize(key, suffix);
+                    return requiredSize > suffixSize
+                            ? readFooter(key, requiredSize, priority)
+                            : CompletableFuture.completedFuture(Optional.of(format.decodeFooter(key, suffix)));
+                })
+                .thenCompose(footer -> footer.orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+    }
+
+    /**
+     * Creates an object, retrying until the write is settled. The result is its version token, or empty if the key holds
+     * other bytes. The future fails only if this client is closed, and the write may then still be applied.
+     */
+    public CompletableFuture<Optional<String>> createObject(String key, ByteBuffer bytes, Priority priority) {
+        return createAnyObject(List.of(key), ignored -> bytes, priority);
+    }
+
+    /**
+     * Like {@link #createObject}, but hedges go to further {@code keys}, for which {@code encoder} returns objects of equal
+     * size. The result is that of one key, and says nothing about the others.
+     */
+    public CompletableFuture<Optional<String>> createAnyObject(
+            List<String> keys, Function<String, ByteBuffer> encoder, Priority priority) {
+        ByteBuffer first = encoder.apply(keys.get(0));
+        return new WriteOperation(
+                        this,
+                        keys,
+                        null,
+                        key -> key.equals(keys.get(0)) ? first : encoder.apply(key),
+                        first.remaining(),
+                        priority)
+                .start();
+    }
+
+    /**
+     * Replaces the object that has {@code token}, like {@link #createObject}. An empty result does not exclude that the
+     * write was applied and then overwritten.
+     */
+    public CompletableFuture<Optional<String>> swapObject(
+            String key, String token, ByteBuffer bytes, Priority priority) {
+        return new WriteOperation(this, List.of(key), token, ignored -> bytes, bytes.remaining(), priority).start();
+    }
+
+    /** Lists {@code prefix}. Each page is passed to {@code consumer} after the future for the previous one completes. */
+    public CompletableFuture<Void> listPages(String prefix, Function<ListPage, CompletableFuture<Void>> consumer) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        listFrom(prefix, null, consumer, result);
+        return result;
+    }
+
+    private void listFrom(
+            String prefix,
+            @Nullable String continuation,
+            Function<ListPage, CompletableFuture<Void>> consumer,
+            CompletableFuture<Void> result) {
+        moveToEventLoop(store.list(prefix, continuation))
+                .thenCompose(page -> consumer.apply(page).thenApply(ignored -> page))
+                .whenComplete((page, error) -> {
+                    if (error != null) {
+                        result.completeExceptionally(error);
+                    } else if (page.continuation() == null) {
+                        result.complete(null);
+                    } else {
+                        listFrom(prefix, page.continuation(), consumer, result);
+                    }
+                });
+    }
+
+    /** Deletes {@code keys} without retries. The future fails unless every deletion is confirmed. */
+    public CompletableFuture<Void> deleteObjects(List<String> keys) {
+        List<CompletableFuture<DeleteResult>> requests = Lists.partition(keys, ObjectStore.MAX_DELETE_KEYS).stream()
+                .map(store::delete)
+                .toList();
+        return moveToEventLoop(Futures.collectResults(requests)).thenAccept(results -> {
+            for (DeleteResult result : results) {
+                if (!result.failures().isEmpty()) {
+                    throw new StorageException(
+                            "Deletion failed for " + result.failures().size() + " keys, including '"
+                                    + Collections.min(result.failures().keySet()) + "'",
+                            null);
+                }
+            }
+        });
+    }
+
+    private <T> CompletableFuture<T> moveToEventLoop(CompletableFuture<T> future) {
+        return future.whenCompleteAsync((result, error) -> {}, eventLoop);
+    }
+
+    public ObjectStore getStore() {
+        return store;
+    }
+
+    public ObjectFormat getFormat() {
+        return format;
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    public HedgePolicy getHedgePolicy() {
+        return hedgePolicy;
+    }
+
+    public RetryBudget getRetryBudget() {
+        return retryBudget;
+    }
+
+    public CpuMonitor getCpuMonitor() {
+        return cpuMonitor;
+    }
+
+    public boolean isClosed() {
+        return isClosed || (parent != null && parent.isClosed());
+    }
+
+    /** Stops new attempts of this client and its children. It does not close the store. */
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+}

@@ -1,0 +1,224 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockStore;
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.v1.BlockContent;
+import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.BlockPage;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.GetLogPosition;
+import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.ReadBlock;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TableChange;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One shard on a memory store in virtual time, with any number of processes. */
+final class ShardFixture {
+    static final String DATABASE = "acme";
+    static final String TABLE = "events";
+
+    final VirtualEnvironment environment;
+    final ObjectStore store = new MemoryObjectStore();
+
+    private final EngineOptions options;
+    private final ObjectFormat format;
+    private int nodeCount;
+
+    ShardFixture(long seed, EngineOptions options) {
+        this.environment = new VirtualEnvironment(seed);
+        this.options = options;
+        this.format = environment
+                .await(ClusterIdentity.readOrCreate(store, environment, 1))
+                .format();
+    }
+
+    TestNode startNode() {
+        return new TestNode("node-" + nodeCount++);
+    }
+
+    TestNode startLeader() {
+        TestNode node = startNode();
+        environment.await(node.startTakeover());
+        assertThat(node.shard.getStatus().isLeader()).isTrue();
+        return node;
+    }
+
+    TestNode startLeaderWithDatabase() {
+        TestNode leader = startLeader();
+        assertThat(leader.execute(newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()))
+                        .hasReceipt())
+                .isTrue();
+        return leader;
+    }
+
+    Request.Builder newRequest() {
+        RequestId id = RequestId.generate(environment.currentTimeMillis(), environment.getRandom());
+        return Request.newBuilder().setDatabase(DATABASE).setRequestId(id.toString());
+    }
+
+    Request.Builder newCommit(String... blocks) {
+        Request.Builder request = newRequest();
+        TableChange.Builder change =
+                request.getCommitBuilder().addChangesBuilder().setTable(TABLE);
+        for (String block : blocks) {
+            change.addAddedBlocks(BlockCodec.compressBlock(block.getBytes(StandardCharsets.UTF_8)));
+        }
+        return request;
+    }
+
+    Root readRoot() {
+        return environment.await(new ShardLog(new StoreClient(store, format, environment), 0).readRoot());
+    }
+
+    List<String> listKeys(String directory) {
+        return store.list("shards/0/" + directory, null).join().entries().stream()
+                .map(ListPage.Entry::key)
+                .toList();
+    }
+
+    byte[] readObject(String key) {
+        return ByteString.copyFrom(
+                        store.get(key, ByteRange.all()).join().orElseThrow().bytes())
+                .toByteArray();
+    }
+
+    void replaceObject(String key, byte[] bytes) {
+        store.delete(List.of(key)).join();
+        store.putIfAbsent(key, ByteBuffer.wrap(bytes)).join();
+    }
+
+    /** One process. */
+    final class TestNode implements ShardListener {
+        final ScriptedStore connection = new ScriptedStore(store, environment);
+        final AtomicLong freeRequestBytes = new AtomicLong(Long.MAX_VALUE);
+        final AtomicLong freeMemoryTableBytes = new AtomicLong(Long.MAX_VALUE);
+        final Shard shard;
+        TestNode standby;
+
+        private final StoreClient client = new StoreClient(connection, format, environment);
+
+        private TestNode(String id) {
+            shard = new Shard(
+                    new ShardContext(
+                            client,
+                            new IndexCache(1 << 20, environment),
+                            options,
+                            id,
+                            id + ":1",
+                            freeRequestBytes,
+                            freeMemoryTableBytes),
+                    0,
+                    this);
+        }
+
+        CompletableFuture<Leadership> startTakeover() {
+            return shard.readLeadership().thenCompose(leadership -> shard.takeOver(leadership.epoch()));
+        }
+
+        Response execute(Request.Builder request) {
+            return environment.await(shard.executeAsLeader(request.build()));
+        }
+
+        Response readFromStore(Request.Builder request) {
+            return environment.await(shard.readFromStore(request.build()));
+        }
+
+        /** Uploads the blocks of {@code request} as a node does, and returns the request that registers them. */
+        Request.Builder uploadBlocks(Request.Builder request) {
+            long generation = execute(newRequest()
+                            .setGetLogPosition(GetLogPosition.newBuilder().setForUpload(true)))
+                    .getLogStatus()
+                    .getUploadGeneration();
+            return environment.await(new BlockStore(client).uploadBlocks(0, generation, request.build())).toBuilder();
+        }
+
+        long readLatestVersion() {
+            Response response = readFromStore(newRequest().setGetSnapshot(GetSnapshot.getDefaultInstance()));
+            assertThat(response.hasSnapshot()).as("%s", response).isTrue();
+            return response.getSnapshot().getVersion();
+        }
+
+        /** Returns the key of the object that holds the first block of version 1. */
+        String locateFirstBlock() {
+            ReadBlock.Builder read =
+                    ReadBlock.newBuilder().setTable(TABLE).setVersion(1).setBlockId(1);
+            return "shards/0/"
+                    + execute(newRequest().setReadBlock(read))
+                            .getLocatedBlock()
+                            .getLocation()
+                            .getObject();
+        }
+
+        List<String> readTable(long version) {
+            Response page = readFromStore(newRequest()
+                    .setListBlocks(ListBlocks.newBuilder().setTable(TABLE).setVersion(version)));
+            assertThat(page.hasBlockPage()).as("%s", page).isTrue();
+            return page.getBlockPage().getBlocksList().stream()
+                    .map(block -> readBlock(version, block))
+                    .toList();
+        }
+
+        List<ByteString> listHashes(long version) {
+            List<ByteString> hashes = new ArrayList<>();
+            ListBlocks.Builder list = ListBlocks.newBuilder().setTable(TABLE).setVersion(version);
+            BlockPage page;
+            do {
+                page = execute(newRequest().setListBlocks(list)).getBlockPage();
+                for (BlockDescriptor block : page.getBlocksList()) {
+                    hashes.add(block.getContentHash());
+                    list.setAfterBlockId(block.getId());
+                }
+            } while (page.getHasMore());
+            return hashes;
+        }
+
+        private String readBlock(long version, BlockDescriptor block) {
+            ReadBlock.Builder read =
+                    ReadBlock.newBuilder().setTable(TABLE).setVersion(version).setBlockId(block.getId());
+            BlockLocation location = readFromStore(newRequest().setReadBlock(read))
+                    .getLocatedBlock()
+                    .getLocation();
+            ByteString data = environment.await(new BlockStore(client).readBlock(0, location));
+            return new String(
+                    BlockCodec.decompressBlock(BlockContent.newBuilder()
+                            .setBlock(block)
+                            .setData(data)
+                            .build()),
+                    StandardCharsets.UTF_8);
+        }
+
+        @Override
+        public void onUpdate(ByteString update) {
+            if (standby != null) {
+                standby.shard.applyUpdate(update);
+            }
+        }
+
+        @Override
+        public void onLeadershipLost(long epoch) {}
+    }
+}

@@ -1,0 +1,31 @@
+package io.varve.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HedgePolicyTest {
+    @ParameterizedTest
+    @CsvSource({
+        "80, 32, CRITICAL_DENSE",
+        "800, 32, CRITICAL",
+        "80, 512, CRITICAL",
+        "200, 512, CRITICAL_SPARSE",
+        "400, 512, CRITICAL_BULK"
+    })
+    void sendsFewerCopiesAsTheNodeWritesMore(int segmentsPerSecond, int segmentKib, Priority expected) {
+        HedgePolicy policy = new HedgePolicy(0);
+        long intervalNanos = TimeUnit.SECONDS.toNanos(1) / segmentsPerSecond;
+
+        List<Priority> priorities = IntStream.range(0, 3 * segmentsPerSecond)
+                .mapToObj(index ->
+                        policy.limitPriority(Priority.CRITICAL_DENSE, segmentKib * 1024L, index * intervalNanos))
+                .toList();
+
+        assertThat(priorities.subList(segmentsPerSecond, priorities.size())).containsOnly(expected);
+    }
+}

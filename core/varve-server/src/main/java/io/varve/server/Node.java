@@ -1,0 +1,169 @@
+package io.varve.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.shard.Shard;
+import io.varve.engine.shard.ShardContext;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.RequestValidator;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.server.membership.ControlLoop;
+import io.varve.server.monitoring.MonitoredNode;
+import io.varve.server.placement.Coordinator;
+import io.varve.server.placement.NodeHealth;
+import io.varve.server.routing.ErrorResponses;
+import io.varve.server.routing.RequestRouter;
+import io.varve.server.routing.ShardRoute;
+import io.varve.storage.StoreProbe;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** A cluster member. It starts no thread and opens no socket, so it also runs in a deterministic simulation. */
+public final class Node implements RequestHandler, MonitoredNode {
+    private static final int MAX_STARTUP_ATTEMPT_COUNT = 10;
+    private static final long MAX_MEMORY_TABLE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    private static final long IDLE_POLL_MILLIS = 10;
+    private static final long IDLE_TIMEOUT_MILLIS = 1000;
+
+    private final String id;
+    private final StoreClient store;
+    private final ControlLoop loop;
+    private final Coordinator coordinator;
+    private final RequestRouter router;
+    private final int shardCount;
+    private final String storeUri;
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    private Node(NodeRuntime runtime, NodeOptions options, ClusterIdentity identity) {
+        shardCount = identity.shardCount();
+        storeUri = options.storeUri();
+        int requestedCount = options.shardCount().orElse(shardCount);
+        checkArgument(
+                requestedCount == shardCount,
+                "Shard count %s was requested, but the store was initialized with %s shards",
+                requestedCount,
+                shardCount);
+        Environment environment = runtime.environment();
+        id = HexFormat.of().toHexDigits(environment.getRandom().nextLong());
+        store = new StoreClient(runtime.store(), identity.format(), environment);
+        loop = new ControlLoop(environment, runtime.controlLoop(), runtime.controlTransport());
+        ShardContext context = new ShardContext(
+                store,
+                new IndexCache(options.indexCacheBytes(), environment),
+                options.engineOptions(),
+                id,
+                runtime.address(),
+                new AtomicLong(options.pendingRequestBytes()),
+                new AtomicLong(MAX_MEMORY_TABLE_BYTES));
+        NodeDescriptor self = NodeDescriptor.newBuilder()
+                .setId(id)
+                .setAddress(runtime.address())
+                .setHttpAddress(runtime.httpAddress())
+                .setPid(runtime.pid())
+                .build();
+        coordinator = new Coordinator(
+                loop, runtime.dataTransport(), context, self, shardCount, options.failureTimeout(), runtime.warmUp());
+        router = new RequestRouter(
+                coordinator.getRoutes(),
+                context,
+                runtime.dataTransport(),
+                options.blockCacheBytes(),
+                options.pendingRequestBytes());
+    }
+
+    /**
+     * Verifies the store, initializes it if it is empty, and returns a node with a fresh id. The caller makes the node
+     * reachable at its address and then calls {@link #joinCluster}.
+     */
+    public static CompletableFuture<Node> open(NodeRuntime runtime, NodeOptions options) {
+        Supplier<CompletableFuture<Void>> probeStore = () -> StoreProbe.verifyConditions(
+                runtime.store(), "probe/", runtime.environment().getRandom());
+        Supplier<CompletableFuture<ClusterIdentity>> readIdentity = () -> ClusterIdentity.readOrCreate(
+                runtime.store(), runtime.environment(), options.shardCount().orElse(NodeOptions.DEFAULT_SHARD_COUNT));
+        return Startup.retryStep(runtime.controlLoop(), probeStore, MAX_STARTUP_ATTEMPT_COUNT)
+                .thenCompose(
+                        ignored -> Startup.retryStep(runtime.controlLoop(), readIdentity, MAX_STARTUP_ATTEMPT_COUNT))
+                .thenApply(identity -> new Node(runtime, options, identity));
+    }
+
+    /** Announces this node. The future completes when it knows the other members and starts to claim shards. */
+    public CompletableFuture<Void> joinCluster() {
+        return coordinator.joinCluster();
+    }
+
+    @Override
+    public String getId() {
+        return id;
+    }
+
+    /** Returns this node's view of the cluster, from memory. */
+    @Override
+    public ClusterDescriptor getStatus() {
+        return coordinator.getStatus().toBuilder().setStoreUri(storeUri).build();
+    }
+
+    /** The future does not complete after the node has stopped. */
+    @Override
+    public CompletableFuture<NodeHealth> readHealth() {
+        return coordinator.readHealth();
+    }
+
+    /** Returns all shards in index order, whether or not this node leads them. */
+    @Override
+    public List<Shard> getShards() {
+        return coordinator.getRoutes().stream().map(ShardRoute::getShard).toList();
+    }
+
+    @Override
+    public CompletableFuture<Response> handle(Request request) {
+        int shard;
+        try {
+            RequestValidator.validateRequest(request);
+            if (stopped.isDone()) {
+                return CompletableFuture.completedFuture(
+                        Failures.newResponse(FailureCode.UNREACHABLE, "Node " + id + " has stopped"));
+            }
+            if (request.hasPeer()) {
+                return coordinator.handlePeerRequest(request.getPeer());
+            }
+            if (request.hasGetClusterStatus()) {
+                return CompletableFuture.completedFuture(Response.newBuilder()
+                        .setCluster(Requests.filterStatus(getStatus(), request.getGetClusterStatus()))
+                        .build());
+            }
+            shard = Requests.getShard(request, shardCount);
+        } catch (IllegalArgumentException e) {
+            return ErrorResponses.rejectRequest(e);
+        }
+        return router.routeRequest(shard, request);
+    }
+
+    /** Hands over all shards, lets forwarded requests finish and stops. The future completes within a bounded time. */
+    public CompletableFuture<Void> shutDown() {
+        coordinator.leaveCluster().thenRunAsync(() -> stopWhenIdle(loop.getUptimeMillis() + IDLE_TIMEOUT_MILLIS), loop);
+        return stopped;
+    }
+
+    private void stopWhenIdle(long deadlineMillis) {
+        if (router.isIdle() || loop.getUptimeMillis() >= deadlineMillis) {
+            loop.close();
+            store.close();
+            stopped.complete(null);
+        } else {
+            loop.schedule(IDLE_POLL_MILLIS, () -> stopWhenIdle(deadlineMillis));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.varve.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.shard.EngineOptions;
+import java.time.Duration;
+import java.util.OptionalInt;
+
+/**
+ * The settings of a node.
+ *
+ * @param shardCount the shard count that the store must have. If empty, any count is accepted
+ * @param pendingRequestBytes the memory limit of each of three stages: requests that are being uploaded, held or
+ *     forwarded, or that read a block; requests that the node's shards have queued or admitted; and responses that
+ *     clients have not read. They are separate so that a full stage cannot stop the next one
+ * @param failureTimeout how long a leader may leave a probe unanswered before its standby takes over
+ * @param storeUri the URI that the cluster status reports, or an empty string
+ */
+public record NodeOptions(
+        OptionalInt shardCount,
+        EngineOptions engineOptions,
+        long indexCacheBytes,
+        long blockCacheBytes,
+        long pendingRequestBytes,
+        Duration failureTimeout,
+        String storeUri) {
+    public static final int DEFAULT_SHARD_COUNT = 32;
+    public static final NodeOptions DEFAULT = builder().build();
+
+    public NodeOptions {
+        int count = shardCount.orElse(DEFAULT_SHARD_COUNT);
+        checkArgument(
+                count >= 1 && count <= ClusterIdentity.MAX_SHARD_COUNT,
+                "Shard count %s is not between 1 and %s",
+                count,
+                ClusterIdentity.MAX_SHARD_COUNT);
+        checkArgument(indexCacheBytes >= 0, "Index cache size %s is negative", indexCacheBytes);
+        checkArgument(blockCacheBytes >= 0, "Block cache size %s is negative", blockCacheBytes);
+        checkArgument(pendingRequestBytes > 0, "Pending request limit %s is not positive", pendingRequestBytes);
+        checkArgument(
+                failureTimeout.toMillis() >= 50,
+                "Failure timeout is %s ms; the minimum is 50",
+                failureTimeout.toMillis());
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /**
+     * Builds options. Each memory limit defaults to an eighth of the maximum heap size. The two caches, the three
+     * stages of a request and the memory tables then add up to three quarters of it.
+     */
+    public static final class Builder {
+        private OptionalInt shardCount = OptionalInt.empty();
+        private EngineOptions engineOptions = EngineOptions.DEFAULT;
+        private long indexCacheBytes = Runtime.getRuntime().maxMemory() / 8;
+        private long blockCacheBytes = indexCacheBytes;
+        private long pendingRequestBytes = indexCacheBytes;
+        private Duration failureTimeout = Duration.ofMillis(400);
+
+        private String storeUri = "";
+
+        private Builder() {}
+
+        public Builder storeUri(String uri) {
+            // A third-party adapter may take credentials as user information.
+            storeUri = uri.replaceFirst("^([^/]*//)[^/]*@", "$1");
+            return this;
+        }
+
+        public Builder shardCount(int count) {
+            shardCount = OptionalInt.of(count);
+            return this;
+        }
+
+        public Builder engineOptions(EngineOptions options) {
+            engineOptions = options;
+            return this;
+        }
+
+        public Builder indexCacheBytes(long byteCount) {
+            indexCacheBytes = byteCount;
+            return this;
+        }
+
+        public Builder blockCacheBytes(long byteCount) {
+            blockCacheBytes = byteCount;
+            return this;
+        }
+
+        public Builder pendingRequestBytes(long byteCount) {
+            pendingRequestBytes = byteCount;
+            return this;
+        }
+
+        public Builder failureTimeout(Duration timeout) {
+            failureTimeout = timeout;
+            return this;
+        }
+
+        public NodeOptions build() {
+            return new NodeOptions(
+                    shardCount,
+                    engineOptions,
+                    indexCacheBytes,
+                    blockCacheBytes,
+                    pendingRequestBytes,
+                    failureTimeout,
+                    storeUri);
+        }
+    }
+}

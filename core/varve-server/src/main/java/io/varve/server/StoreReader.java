@@ -1,0 +1,130 @@
+package io.varve.server;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockStore;
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.shard.Shard;
+import io.varve.engine.shard.ShardContext;
+import io.varve.engine.shard.ShardListener;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.RequestValidator;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.server.routing.BlockReader;
+import io.varve.server.routing.ErrorResponses;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Answers reads from the store alone, with or without running nodes. It never writes to the store or closes it. */
+public final class StoreReader implements RequestHandler, AutoCloseable {
+    private static final int MAX_STARTUP_ATTEMPT_COUNT = 4;
+
+    /** A shard that never takes over has no events. */
+    private static final ShardListener NO_LISTENER = new ShardListener() {
+        @Override
+        public void onUpdate(ByteString update) {}
+
+        @Override
+        public void onLeadershipLost(long epoch) {}
+    };
+
+    private final SystemEnvironment environment;
+    private final StoreClient store;
+    private final List<Shard> shards;
+    private final BlockReader blockReader;
+
+    private StoreReader(ObjectStore objectStore, SystemEnvironment environment, ClusterIdentity identity) {
+        this.environment = environment;
+        NodeOptions options = NodeOptions.DEFAULT;
+        store = new StoreClient(objectStore, identity.format(), environment);
+        ShardContext context = new ShardContext(
+                store, new IndexCache(options.indexCacheBytes(), environment), options.engineOptions(), "", "");
+        shards = IntStream.range(0, identity.shardCount())
+                .mapToObj(shard -> new Shard(context, shard, NO_LISTENER))
+                .toList();
+        blockReader = new BlockReader(new BlockStore(store), options.blockCacheBytes(), options.pendingRequestBytes());
+    }
+
+    /** Opens a reader, or throws {@link IllegalArgumentException} if no node has initialized {@code store}. */
+    public static StoreReader open(ObjectStore store) {
+        return open(store, Startup.TIMEOUT);
+    }
+
+    /** Like {@link #open(ObjectStore)}, and throws {@link StorageException} unless the store answers within {@code timeout}. */
+    public static StoreReader open(ObjectStore store, Duration timeout) {
+        SystemEnvironment environment = Startup.newEnvironment("varve-reader");
+        try {
+            ClusterIdentity identity = Startup.awaitResult(
+                            Startup.retryStep(
+                                    environment.newEventLoop(),
+                                    () -> ClusterIdentity.read(store, environment),
+                                    MAX_STARTUP_ATTEMPT_COUNT),
+                            timeout)
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "The store holds no Varve cluster: the object 'cluster' does not exist"));
+            return new StoreReader(store, environment, identity);
+        } catch (RuntimeException e) {
+            environment.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public CompletableFuture<Response> handle(Request request) {
+        if (store.isClosed()) {
+            return refuseRequest(FailureCode.UNREACHABLE, "The store reader is closed");
+        }
+        if (request.hasGetClusterStatus()) {
+            return CompletableFuture.completedFuture(
+                    Response.newBuilder().setCluster(describeCluster()).build());
+        }
+        int shard;
+        try {
+            RequestValidator.validateRequest(request);
+            shard = Requests.getShard(request, shards.size());
+        } catch (IllegalArgumentException e) {
+            return ErrorResponses.rejectRequest(e);
+        }
+        if (Requests.getKind(request) != Requests.Kind.READ) {
+            // Not INVALID_ARGUMENT, which would claim that no leader can have accepted an earlier attempt (R11).
+            return refuseRequest(
+                    FailureCode.PERMISSION_DENIED,
+                    "Operation " + request.getOperationCase() + " requires a node; a store reader is read-only");
+        }
+        Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
+        return blockReader.resolveRead(shard, read.get(), read);
+    }
+
+    private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {
+        return CompletableFuture.completedFuture(Failures.newResponse(code, message));
+    }
+
+    /** Lists the shards, without nodes or leaders. */
+    private ClusterDescriptor describeCluster() {
+        ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder()
+                .setClusterId(HexFormat.of().toHexDigits(store.getFormat().clusterId()));
+        for (int shard = 0; shard < shards.size(); shard++) {
+            cluster.addShardsBuilder().setShard(shard);
+        }
+        return cluster.build();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        environment.close();
+    }
+}

@@ -1,0 +1,299 @@
+package io.varve.server.membership;
+
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.v1.Member;
+import io.varve.protocol.v1.NodeDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Probes a small set of nodes and records which of them this node suspects. Confined to the control loop. */
+final class FailureDetector {
+    private static final int HOLD_MILLIS = 100;
+    /** Lengthens the timeout where no failover waits, and for a first contact, which includes connection setup. */
+    private static final int MAX_TIMEOUT_FACTOR = 5;
+
+    private static final long PAUSE_THRESHOLD_MILLIS = 150;
+    private static final long MAX_SILENCE_THRESHOLD_MILLIS = 100;
+    private static final int WITNESS_COUNT = 3;
+    private static final long LATE_ANSWER_PENALTY_MILLIS = 3000;
+
+    enum ProbeRate {
+        /** A probe is always outstanding. The interval applies after a failure. */
+        CONTINUOUS(50),
+        BACKGROUND(1000),
+        /** Keeps a connection open for surveys. */
+        ON_DEMAND(60_000);
+
+        private final long intervalMillis;
+
+        ProbeRate(long intervalMillis) {
+            this.intervalMillis = intervalMillis;
+        }
+    }
+
+    /**
+     * The failure of the latest probe round, which began at {@code startMillis}.
+     *
+     * @param majorityMargin the members that this node reached at the end of the round, minus all others
+     */
+    record Suspicion(boolean isClosed, long majorityMargin, long startMillis) {}
+
+    private final ControlLoop loop;
+    private final ClusterView view;
+    private final long timeoutMillis;
+    private final Runnable suspicionListener;
+    private final Map<String, Target> targets = new TreeMap<>();
+    /** Nodes that took a shard by force and have not answered a probe since. */
+    private final Set<String> competitorIds = new TreeSet<>();
+
+    /** For each silent target: how long its answer was overdue at the latest check, divided by its timeout factor. */
+    private final Map<String, Long> silenceMillisById = new HashMap<>();
+
+    private long lastProbeMillis;
+    private long lastTickMillis;
+    private long lastResumeMillis;
+
+    FailureDetector(ControlLoop loop, ClusterView view, long timeoutMillis, Runnable suspicionListener) {
+        this.loop = loop;
+        this.view = view;
+        this.timeoutMillis = timeoutMillis;
+        this.suspicionListener = suspicionListener;
+    }
+
+    /** Probes exactly the keys of {@code rates} from now on. */
+    void setTargets(Map<NodeDescriptor, ProbeRate> rates) {
+        Map<String, Target> obsolete = new TreeMap<>(targets);
+        rates.forEach((node, rate) -> {
+            boolean isNew = obsolete.remove(node.getId()) == null;
+            Target target = targets.computeIfAbsent(node.getId(), id -> new Target(node));
+            boolean isFaster = rate.intervalMillis < target.rate.intervalMillis;
+            target.rate = rate;
+            if (isNew || isFaster) {
+                target.startRound(0);
+            }
+        });
+        obsolete.forEach((id, target) -> {
+            target.pendingStep.cancel();
+            targets.remove(id);
+        });
+        competitorIds.removeIf(id -> view.getMember(id) == null && !targets.containsKey(id));
+    }
+
+    /** Finds the silent targets. The caller runs it at intervals well below the pause threshold. */
+    void checkTargets() {
+        detectOwnPause();
+        long nowMillis = loop.getUptimeMillis();
+        long thresholdMillis = Math.min(MAX_SILENCE_THRESHOLD_MILLIS, timeoutMillis / 4);
+        boolean isProbeNeeded = false;
+        silenceMillisById.clear();
+        for (Target target : targets.values()) {
+            long silenceMillis = (nowMillis - target.answerDueMillis) / target.getTimeoutFactor();
+            if (target.suspicion != null || silenceMillis >= thresholdMillis) {
+                silenceMillisById.put(target.node.getId(), silenceMillis);
+                isProbeNeeded |= target.isHighPriority() || target.isLive();
+            }
+        }
+        if (isProbeNeeded && nowMillis - lastProbeMillis >= thresholdMillis) {
+            lastProbeMillis = nowMillis;
+            probeTargets();
+        }
+    }
+
+    /** Probes every target, so that this node knows its side of a partition before the first probe times out. */
+    private void probeTargets() {
+        for (Target target : targets.values()) {
+            if (target.isLive() && !target.isShortRoundRunning && (target.hasAnswered() || target.suspicion != null)) {
+                target.startRound(0, true);
+            }
+        }
+    }
+
+    private void detectOwnPause() {
+        long nowMillis = loop.getUptimeMillis();
+        if (nowMillis - lastTickMillis > PAUSE_THRESHOLD_MILLIS) {
+            lastResumeMillis = nowMillis;
+            for (Target target : targets.values()) {
+                target.suspicion = null;
+                target.answerDueMillis = Math.max(target.answerDueMillis, nowMillis);
+            }
+        }
+        lastTickMillis = nowMillis;
+    }
+
+    /** In a large cluster the targets are a random sample of the members, so the result is an estimate. */
+    private long estimateMajorityMargin() {
+        long sinceMillis = loop.getUptimeMillis() - timeoutMillis * 3 / 4;
+        double reachedFraction = targets.values().stream()
+                .filter(Target::isLive)
+                .mapToInt(target -> target.lastAnswerMillis >= sinceMillis ? 1 : 0)
+                .average()
+                .orElse(0);
+        int liveCount = view.getLiveMembers().size();
+        return 2 * (1 + Math.round(reachedFraction * (liveCount - 1)))
+                - liveCount
+                - view.getUnreachableNodes().size();
+    }
+
+    void recordActivity(String id, long timeMillis) {
+        Target target = targets.get(id);
+        if (target != null) {
+            target.lastActivityMillis = Math.max(target.lastActivityMillis, timeMillis);
+        }
+    }
+
+    boolean isActive(String id) {
+        Target target = targets.get(id);
+        return target != null && target.isActive();
+    }
+
+    boolean isUnresponsive(String id) {
+        return silenceMillisById.containsKey(id);
+    }
+
+    boolean isPartitioned(String id) {
+        return silenceMillisById.getOrDefault(id, 0L) >= timeoutMillis * 5 / 4 && view.isLive(id);
+    }
+
+    @Nullable
+    Suspicion getSuspicion(String id) {
+        Target target = targets.get(id);
+        return target == null ? null : target.suspicion;
+    }
+
+    List<String> getSuspectedIds() {
+        return targets.keySet().stream().filter(id -> getSuspicion(id) != null).toList();
+    }
+
+    void addCompetitor(String id) {
+        competitorIds.add(id);
+    }
+
+    boolean isCompetitor(String id) {
+        return competitorIds.contains(id);
+    }
+
+    private final class Target {
+        final NodeDescriptor node;
+        Cancellable pendingStep = () -> {};
+
+        @Nullable
+        Suspicion suspicion;
+
+        ProbeRate rate = ProbeRate.ON_DEMAND;
+        boolean isShortRoundRunning;
+        /** When the node last answered this node or a witness. */
+        long lastAnswerMillis = Long.MIN_VALUE;
+        /** When the answer to the oldest unanswered probe was due. */
+        long answerDueMillis = Long.MAX_VALUE;
+
+        long lastActivityMillis = Long.MIN_VALUE;
+        /** Each late answer adds one {@link #LATE_ANSWER_PENALTY_MILLIS}. From the third, each adds one timeout. */
+        long penaltyEndMillis;
+
+        Target(NodeDescriptor node) {
+            this.node = node;
+        }
+
+        boolean isHighPriority() {
+            return rate == ProbeRate.CONTINUOUS;
+        }
+
+        boolean hasAnswered() {
+            return lastAnswerMillis >= 0;
+        }
+
+        boolean isActive() {
+            return lastActivityMillis >= loop.getUptimeMillis() - timeoutMillis / 2;
+        }
+
+        boolean isLive() {
+            return view.isLive(node.getId());
+        }
+
+        /** A node that repeatedly answers late is busy or has a lossy link. A takeover would only add load. */
+        long getTimeoutFactor() {
+            long remainingMillis = penaltyEndMillis - loop.getUptimeMillis();
+            return Math.max(1, (remainingMillis - 1) / LATE_ANSWER_PENALTY_MILLIS);
+        }
+
+        void recordAnswer(boolean isDirect) {
+            long nowMillis = loop.getUptimeMillis();
+            if (isDirect && answerDueMillis <= nowMillis - timeoutMillis / 2) {
+                penaltyEndMillis = Math.min(
+                        Math.max(penaltyEndMillis, nowMillis) + LATE_ANSWER_PENALTY_MILLIS,
+                        nowMillis + (MAX_TIMEOUT_FACTOR + 1) * LATE_ANSWER_PENALTY_MILLIS);
+            }
+            if (isDirect) {
+                answerDueMillis = Long.MAX_VALUE;
+            }
+            suspicion = null;
+            lastAnswerMillis = nowMillis;
+            competitorIds.remove(node.getId());
+        }
+
+        void startRound(int holdMillis) {
+            startRound(
+                    holdMillis,
+                    isHighPriority() && (hasAnswered() || (view.getMember(node.getId()) != null && !isLive())));
+        }
+
+        void startRound(int holdMillis, boolean isShort) {
+            pendingStep.cancel();
+            isShortRoundRunning = isShort;
+            long startMillis = loop.getUptimeMillis();
+            answerDueMillis = Math.min(answerDueMillis, startMillis + holdMillis);
+            Member member = view.getMember(node.getId());
+            ProbeRound round = new ProbeRound(
+                    loop,
+                    view,
+                    node,
+                    (isShort ? getTimeoutFactor() : MAX_TIMEOUT_FACTOR) * timeoutMillis,
+                    this::chooseWitnesses,
+                    result -> finishRound(result, startMillis, member));
+            pendingStep = round::cancel;
+            round.start(holdMillis);
+        }
+
+        void finishRound(ProbeRound.Result result, long startMillis, @Nullable Member member) {
+            detectOwnPause();
+            isShortRoundRunning = false;
+            if (result == ProbeRound.Result.ANSWERED || result == ProbeRound.Result.ANSWERED_WITNESS) {
+                recordAnswer(result == ProbeRound.Result.ANSWERED);
+            } else if (startMillis >= lastResumeMillis) {
+                // After timeouts, an immediate failure may come from the transport's reconnection backoff.
+                boolean isClosed = result == ProbeRound.Result.CLOSED && (suspicion == null || suspicion.isClosed());
+                long margin = result == ProbeRound.Result.UNCONFIRMED ? -1 : estimateMajorityMargin();
+                suspicion = new Suspicion(isClosed, margin, startMillis);
+                if (member != null && (isClosed || (margin >= 0 && !isActive()))) {
+                    view.mergeMember(member.toBuilder()
+                            .setState(Member.State.UNREACHABLE)
+                            .build());
+                }
+                suspicionListener.run();
+            }
+            if (isHighPriority() && result == ProbeRound.Result.ANSWERED) {
+                startRound(HOLD_MILLIS);
+            } else {
+                pendingStep = loop.schedule(loop.addJitter(rate.intervalMillis), () -> startRound(0));
+            }
+        }
+
+        /** Prefers nodes that answer this node's probes. */
+        List<NodeDescriptor> chooseWitnesses() {
+            List<NodeDescriptor> responsive = new ArrayList<>();
+            List<NodeDescriptor> others = new ArrayList<>();
+            targets.forEach((id, other) -> {
+                if (!id.equals(node.getId()) && view.isLive(id)) {
+                    (other.hasAnswered() && !isUnresponsive(id) ? responsive : others).add(other.node);
+                }
+            });
+            return loop.chooseRandomly(responsive.isEmpty() ? others : responsive, WITNESS_COUNT);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.varve.server.monitoring;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.ByteString;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.server.http.HttpReply;
+import io.varve.server.http.HttpRoutes;
+import io.varve.server.rpc.GuardedHandler;
+import io.varve.server.rpc.ResponseBudget;
+import io.varve.server.security.Grant;
+import io.varve.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the metrics, health checks and status page of one node. Thread-safe. */
+public final class NodeMonitor implements AutoCloseable {
+    private static final int BUSIEST_DATABASE_COUNT = 10;
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final BusiestDatabases busiestDatabases = new BusiestDatabases();
+    private final OutcomeLog outcomeLog = new OutcomeLog();
+    private final RequestMetrics requestMetrics = new RequestMetrics(registry, busiestDatabases, outcomeLog);
+    private final ActivityHistory history = new ActivityHistory(requestMetrics);
+    private final Readiness readiness = new Readiness();
+    private final ScheduledExecutorService sampler =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setNameFormat("varve-monitor")
+                    .setDaemon(true)
+                    .build());
+    private volatile @Nullable MonitoredNode node;
+    private long intervalStartNanos = System.nanoTime();
+
+    public NodeMonitor() {
+        // Thread metrics are omitted, because their deadlock detection stops all threads at each scrape.
+        JvmMemoryMetrics.builder().register(registry);
+        JvmBufferPoolMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        ProcessMetrics.builder().register(registry);
+    }
+
+    public GuardedHandler.ResponseListener getResponseListener() {
+        return requestMetrics;
+    }
+
+    public ObjectStore instrumentStore(ObjectStore store) {
+        return new InstrumentedStore(store, registry);
+    }
+
+    public void observeResponseBudget(ResponseBudget budget) {
+        GaugeWithCallback.builder()
+                .name("varve_unread_response_bytes")
+                .help("Memory reserved for responses that clients have not read.")
+                .callback(callback -> callback.call((double) budget.getUsedBytes()))
+                .register(registry);
+        CounterWithCallback.builder()
+                .name("varve_stalled_reader_disconnections_total")
+                .help("Connections closed because they read no responses while memory was scarce.")
+                .callback(callback -> callback.call((double) budget.getDisconnectionCount()))
+                .register(registry);
+    }
+
+    public void startSampling(MonitoredNode openedNode) {
+        node = openedNode;
+        sampler.scheduleWithFixedDelay(this::finishInterval, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** {@code executor} formats the large replies, which takes too long for a network thread or the control loop. */
+    public void addRoutes(HttpRoutes routes, Executor executor) {
+        routes.addPublicGet("/livez", call -> CompletableFuture.completedFuture(HttpReply.ofText(200, "ok\n")));
+        routes.addPublicGet(
+                "/readyz",
+                call -> checkReadiness()
+                        .thenApply(checks -> Readiness.formatReply(
+                                checks, call.findParameter("verbose").isPresent())));
+        routes.addGet("/metrics", call -> collectNodeMetrics().thenApplyAsync(this::formatMetrics, executor));
+        routes.addGet(
+                "/status/report",
+                call -> checkReadiness().thenApplyAsync(checks -> formatReport(checks, call.grant()), executor));
+        StatusPage.addFileRoutes(routes);
+    }
+
+    private void finishInterval() {
+        long nowNanos = System.nanoTime();
+        double durationSeconds = (nowNanos - intervalStartNanos) / 1e9;
+        intervalStartNanos = nowNanos;
+        history.finishInterval(System.currentTimeMillis(), durationSeconds);
+        busiestDatabases.finishInterval(durationSeconds);
+        outcomeLog.flushEntries();
+    }
+
+    private CompletableFuture<List<Readiness.Check>> checkReadiness() {
+        MonitoredNode current = node;
+        return current == null
+                ? CompletableFuture.completedFuture(
+                        readiness.runChecks(Optional.empty(), ClusterDescriptor.getDefaultInstance()))
+                : NodeMetrics.readHealth(current).thenApply(health -> readiness.runChecks(health, current.getStatus()));
+    }
+
+    private CompletableFuture<List<MetricSnapshot>> collectNodeMetrics() {
+        MonitoredNode current = node;
+        return current == null ? CompletableFuture.completedFuture(List.of()) : NodeMetrics.collectMetrics(current);
+    }
+
+    private HttpReply formatMetrics(List<MetricSnapshot> nodeMetrics) {
+        List<MetricSnapshot> metrics = new ArrayList<>(nodeMetrics);
+        registry.scrape().forEach(metrics::add);
+        ByteString.Output output = ByteString.newOutput();
+        try {
+            PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new HttpReply(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteString());
+    }
+
+    private HttpReply formatReport(List<Readiness.Check> checks, Grant grant) {
+        Map<String, Long> mutationCounts = Arrays.stream(MutationOutcome.values())
+                .collect(Collectors.toMap(Instruments::formatLabel, requestMetrics::getMutationCount));
+        return new StatusPage.Report(
+                        checks,
+                        mutationCounts,
+                        history.getSamples(),
+                        busiestDatabases.listBusiest(grant::coversDatabase, BUSIEST_DATABASE_COUNT))
+                .toReply();
+    }
+
+    @Override
+    public void close() {
+        sampler.shutdown();
+        outcomeLog.flushEntries();
+    }
+}

@@ -1,0 +1,78 @@
+package io.varve.server.routing;
+
+import io.varve.engine.shard.Shard;
+import io.varve.protocol.runtime.Cancellable;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The current destination of one shard, and the requests that wait for it to change. Thread-safe. */
+public final class ShardRoute {
+    /**
+     * How reads are answered without the leader.
+     *
+     * @param standbyAddress is empty if no standby responds, or if this node has a current copy of the log itself
+     * @param isLeaderUnresponsive whether a probe of the leader is overdue, so that reads should not wait for it
+     */
+    public record ReadFallback(String standbyAddress, boolean isLeaderUnresponsive) {}
+
+    private final int index;
+    private final Shard shard;
+    private final Set<Runnable> listeners = new LinkedHashSet<>();
+    private volatile Destination destination = Destination.UNKNOWN;
+    private volatile ReadFallback readFallback = new ReadFallback("", false);
+
+    public ShardRoute(int index, Shard shard) {
+        this.index = index;
+        this.shard = shard;
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    public Shard getShard() {
+        return shard;
+    }
+
+    Destination getDestination() {
+        return destination;
+    }
+
+    ReadFallback getReadFallback() {
+        return readFallback;
+    }
+
+    public void setReadFallback(ReadFallback fallback) {
+        readFallback = fallback;
+    }
+
+    public void setDestination(Destination newDestination) {
+        List<Runnable> dueListeners;
+        synchronized (this) {
+            if (newDestination.equals(destination)) {
+                return;
+            }
+            destination = newDestination;
+            dueListeners = List.copyOf(listeners);
+            listeners.clear();
+        }
+        dueListeners.forEach(Runnable::run);
+    }
+
+    /** Runs {@code listener} once, as soon as the destination is not {@code current}. It must return quickly. */
+    Cancellable awaitChange(Destination current, Runnable listener) {
+        synchronized (this) {
+            if (current.equals(destination)) {
+                listeners.add(listener);
+                return () -> removeListener(listener);
+            }
+        }
+        listener.run();
+        return () -> {};
+    }
+
+    private synchronized void removeListener(Runnable listener) {
+        listeners.remove(listener);
+    }
+}

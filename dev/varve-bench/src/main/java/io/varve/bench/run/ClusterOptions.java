@@ -1,0 +1,147 @@
+package io.varve.bench.run;
+
+import static picocli.CommandLine.ScopeType.INHERIT;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.Traffic;
+import io.varve.bench.report.Report;
+import io.varve.localcluster.ClusterConfig;
+import io.varve.simulator.Fault;
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.LatencyProfile;
+import io.varve.simulator.SimulatorControl;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** The options of the cluster that a benchmark starts. */
+final class ClusterOptions {
+    private static final long MEMORY_MIB =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+
+    /** An estimate of the log records and index entries that the store holds for a commit, besides its block. */
+    private static final int METADATA_BYTES = 1000;
+
+    /** SlateDB stores a block in its log, in a level 0 table and after compaction. */
+    private static final int PEER_COPY_COUNT = 3;
+
+    @Option(names = "--nodes", scope = INHERIT, paramLabel = "N", description = "Number of nodes. Default: 3.")
+    int nodeCount = 3;
+
+    @Option(
+            names = "--shards",
+            scope = INHERIT,
+            paramLabel = "N",
+            description = "Number of shards. Default: 32, 1 for isolation.")
+    int shardCount = 32;
+
+    @Option(
+            names = "--store-profile",
+            scope = INHERIT,
+            paramLabel = "P",
+            description = "s3, s3-wide, express or none. Default: s3.")
+    String profileName = "s3";
+
+    @Option(
+            names = "--store-latency-multiplier",
+            scope = INHERIT,
+            paramLabel = "X",
+            description = "Multiplies every store latency.")
+    double latencyMultiplier = 1;
+
+    @Option(
+            names = "--store-slow-periods",
+            scope = INHERIT,
+            description = "Makes the whole store 3 times slower for 200 ms, every 4 s on average.")
+    boolean hasSlowPeriods;
+
+    @Option(
+            names = "--store-overlap-conflicts",
+            scope = INHERIT,
+            description = "Answers overlapping conditional writes to one key with 409.")
+    boolean hasOverlapConflicts;
+
+    @Option(
+            names = "--store-on-disk",
+            scope = INHERIT,
+            description = "Keeps the simulator's objects on disk instead of in memory.")
+    boolean isStoreOnDisk;
+
+    @Option(
+            names = "--node-jvm-option",
+            scope = INHERIT,
+            paramLabel = "OPTION",
+            description = "Adds a JVM option to each node, such as a profiler.")
+    List<String> nodeJvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--node-argument",
+            scope = INHERIT,
+            paramLabel = "ARGUMENT",
+            description = "Adds an argument of varve node.")
+    List<String> nodeArguments = new ArrayList<>();
+
+    @Option(names = "--tls", scope = INHERIT, description = "Requires TLS and tokens, from workers and between nodes.")
+    boolean isSecured;
+
+    boolean isDefault() {
+        return toReport().toJson().equals(new ClusterOptions().toReport().toJson());
+    }
+
+    /** Memory is touched before the run, because page faults on a virtual machine would dominate the tail. */
+    ClusterConfig createConfig(Path directory, LoadSpec spec, Scenario scenario, boolean hasPeer) {
+        Traffic traffic = spec.traffic();
+        double commitCount = traffic.commitsPerSecond() * spec.window().endMicros() / 1e6;
+        double blockBytes = traffic.blockSizes().getMeanBytes() * (hasPeer ? 1 + PEER_COPY_COUNT : 1);
+        long storeMib =
+                256 + (scenario.getStoredBytes() >> 20) + ((long) (commitCount * (blockBytes + METADATA_BYTES)) >> 20);
+        ClusterConfig config = new ClusterConfig(directory).nodeCount(nodeCount).shardCount(shardCount);
+        long heapMib = Math.min(4096, MEMORY_MIB / 4 / nodeCount);
+        return config.profile(LatencyProfile.parseName(profileName))
+                .nodeJvmOptionsByName(name -> Stream.of(
+                                List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"),
+                                nodeJvmOptions,
+                                scenario.createJvmOptions(name))
+                        .flatMap(List::stream)
+                        .toList())
+                .nodeArguments(nodeArguments)
+                .secured(isSecured)
+                .durableStore(isStoreOnDisk)
+                .simulatorArguments(List.of(
+                        "--seed=" + spec.seed(),
+                        "--latency-multiplier=" + latencyMultiplier,
+                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : Math.min(storeMib, MEMORY_MIB / 3))));
+    }
+
+    void injectFaults(SimulatorControl simulator) {
+        if (hasSlowPeriods) {
+            simulator.addFault(
+                    new Fault(FaultKind.SLOW).multiplier(3).bursts(Duration.ofMillis(200), Duration.ofMillis(3800)));
+        }
+        if (hasOverlapConflicts) {
+            simulator.addFault(new Fault(FaultKind.OVERLAP_CONFLICT));
+        }
+    }
+
+    Report toReport() {
+        return new Report()
+                .put("node_count", nodeCount)
+                .put("shard_count", shardCount)
+                .put("tls", isSecured)
+                .put("store_profile", profileName)
+                .put("store_on_disk", isStoreOnDisk)
+                .put("store_latency_multiplier", latencyMultiplier)
+                .put("store_slow_periods", hasSlowPeriods)
+                .put("store_overlap_conflicts", hasOverlapConflicts)
+                .put(
+                        "node_options",
+                        Stream.concat(nodeJvmOptions.stream(), nodeArguments.stream())
+                                .collect(Collectors.joining(" ")));
+    }
+}

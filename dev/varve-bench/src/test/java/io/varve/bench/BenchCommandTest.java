@@ -1,0 +1,144 @@
+package io.varve.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.varve.bench.report.Report;
+import io.varve.node.options.DurationConverter;
+import io.varve.server.NodeOptions;
+import io.varve.server.NodeServer;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class BenchCommandTest {
+    private static final String SMALL_LOAD = " --rate 200 --warmup 1s --duration 3s --workers 2 --seed 1";
+
+    private final StringWriter output = new StringWriter();
+    private final StringWriter errors = new StringWriter();
+
+    @Test
+    void measuresAndVerifiesFleetOnItsOwnCluster() throws IOException {
+        Report report = runBench("fleet --databases 100 --nodes 1 --shards 2 --node-jvm-option=-Xms128m" + SMALL_LOAD);
+
+        assertThat(List.of(
+                        "commits_per_second",
+                        "commit_p50_ms",
+                        "commit_p99_ms",
+                        "commit_p999_ms",
+                        "quiet_commit_p99_ms",
+                        "read_p99_ms",
+                        "store_put_p50_ms",
+                        "store_put_p99_ms",
+                        "store_writes_per_commit",
+                        "usd_per_million_commits",
+                        "commits_per_node_cpu_second",
+                        "node_live_heap_mib"))
+                .allSatisfy(
+                        field -> assertThat(report.getNumber(field)).isFinite().isPositive());
+    }
+
+    @Tag("slow")
+    @Test
+    void importsSurviveFaultsAndLeaveNoOrphan() throws IOException {
+        Report report = runBench(
+                "import --imports 20 --batches 10 --batch-size 1000 --faults --lease 3s --databases 10 --nodes 2 --shards 2 --node-argument=--sweep-interval=500ms --node-jvm-option=-Xms128m"
+                        + SMALL_LOAD);
+
+        assertThat(report.getNumber("import_seconds")).isPositive();
+        assertThat(report.toJson()).contains("\"committed_count\":16,\"killed_count\":4", "\"orphan_object_count\":0");
+    }
+
+    @Tag("slow")
+    @Test
+    void contendingAndLargeCommitsAreVerifiedBesideTheirNeighbors() throws IOException {
+        Report report = runBench(
+                "isolation --floods contention,large_commits --flood-scale 0.05 --databases 10 --nodes 1 --node-jvm-option=-Xms128m --rate 200 --warmup 1s --duration 6s");
+
+        assertThat(report.toJson())
+                .containsPattern("\"neighbor_p99_ratio\":[0-9]")
+                .containsPattern("\"refusal_p99_ms\":[0-9]")
+                .containsPattern("\"removal_p50_ms\":[0-9]");
+    }
+
+    @Test
+    void measuresReadsAndScans() throws IOException {
+        Report report = runBench(
+                "read --scan-mib 32 --databases 10 --nodes 1 --shards 2 --store-profile none --node-jvm-option=-Xms128m"
+                        + SMALL_LOAD);
+
+        assertThat(report.getNumber("latest_to_get_p99_ratio")).isPositive();
+        assertThat(report.toJson()).containsPattern("\"cold_stored_gb_per_second\":[0-9]");
+    }
+
+    @Test
+    void usesRunningClusterAndRefusesExistingDatabases(@TempDir Path directory) throws IOException {
+        try (NodeServer node = NodeServer.start(
+                new MemoryObjectStore(),
+                HostAndPort.fromParts("127.0.0.1", 0),
+                null,
+                NodeOptions.builder().shardCount(2).build())) {
+            String arguments =
+                    "hot --prefix test --dir " + directory + " --endpoints " + node.getAddress() + SMALL_LOAD;
+            Report report = runBench(arguments + " --histogram " + directory.resolve("histogram"));
+            assertThat(report.toJson()).contains("\"store_writes_per_commit\":null");
+
+            assertThat(executeCommand("merge " + directory.resolve("histogram")))
+                    .isZero();
+            assertThat(Report.parseJson(output.toString()).getNumber("commit_p99_ms"))
+                    .isEqualTo(report.getNumber("commit_p99_ms"));
+
+            assertThat(executeCommand(arguments)).isNotZero();
+            assertThat(errors.toString()).contains("test-0", "exists");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "fleet --rate 0, The rate is 0.0",
+        "import --batches 100001, expected 10 to 100000",
+        "hot --block-size 5000000, Block sizes are 5000000",
+        "peak --rate 1e9, above the limit",
+        "peak --histogram file, add --rate",
+        "isolation --duration 5s, 5 floods need at least 12 s",
+        "aged --versions 5, expected 10000 to",
+        "index --blocks 5, multiple of 1000000",
+        "read --scan-mib 0, expected 32 to",
+        "overload --cpus 0, --cpus times --nodes is 0",
+        "failover --duration 2s, at least 9 s",
+        "hot --nodes 2 --endpoints unused, exclude --endpoints"
+    })
+    void refusesInvalidOptionsBeforeStartingProcesses(String arguments, String expectedMessage) {
+        assertThat(executeCommand(arguments)).isNotZero();
+        assertThat(errors.toString()).contains(expectedMessage).doesNotContain("logs are in");
+    }
+
+    private Report runBench(String arguments) throws IOException {
+        assertThat(executeCommand(arguments)).as(errors::toString).isZero();
+        Report report = Report.parseJson(output.toString());
+        assertThat(report.getNumber("verified_version_count")).isGreaterThan(600);
+        assertThat(List.of("failed_count", "uncertain_count", "failed_read_count", "violation_count"))
+                .allSatisfy(field -> assertThat(report.getNumber(field)).isZero());
+        return report;
+    }
+
+    private int executeCommand(String arguments) {
+        output.getBuffer().setLength(0);
+        return new CommandLine(new BenchCommand())
+                .registerConverter(Duration.class, new DurationConverter())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute((arguments + " --output json").split(" "));
+    }
+}

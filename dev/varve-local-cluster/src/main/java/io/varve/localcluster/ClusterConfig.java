@@ -1,0 +1,113 @@
+package io.varve.localcluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.simulator.LatencyProfile;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link LocalCluster}. The default is 3 nodes on free ports and an in-memory simulator. */
+public final class ClusterConfig {
+    private static final int MAX_NODE_COUNT = 64;
+
+    final Path directory;
+    int nodeCount = 3;
+
+    @Nullable
+    Integer shardCount;
+
+    @Nullable
+    Integer basePort;
+
+    @Nullable
+    URI externalStore;
+
+    LatencyProfile profile = LatencyProfile.S3;
+    boolean isStoreDurable;
+    boolean isDetached;
+    boolean isSecured;
+    List<String> nodeArguments = List.of();
+    Function<String, List<String>> nodeJvmOptions = name -> List.of();
+    List<String> simulatorArguments = List.of();
+
+    /** {@code directory} receives logs, pid files and a durable store. The cluster never deletes it. */
+    public ClusterConfig(Path directory) {
+        this.directory = directory.toAbsolutePath();
+    }
+
+    public ClusterConfig nodeCount(int value) {
+        checkArgument(
+                value >= 1 && value <= MAX_NODE_COUNT, "Node count is %s; expected 1 to %s", value, MAX_NODE_COUNT);
+        nodeCount = value;
+        return this;
+    }
+
+    /** The default is the store's count, or the nodes' default for a new store. */
+    public ClusterConfig shardCount(int value) {
+        checkArgument(value >= 1, "Shard count is %s; expected at least 1", value);
+        shardCount = value;
+        return this;
+    }
+
+    /** Node i listens on {@code value + i}, and the simulator on {@code value - 1}. */
+    public ClusterConfig basePort(int value) {
+        int maxPort = 65_536 - MAX_NODE_COUNT;
+        checkArgument(value >= 2 && value <= maxPort, "Base port is %s; expected 2 to %s", value, maxPort);
+        basePort = value;
+        return this;
+    }
+
+    /** Starts no simulator. The nodes open {@code uri} with the credentials of this process's environment. */
+    public ClusterConfig externalStore(@Nullable URI uri) {
+        externalStore = uri;
+        return this;
+    }
+
+    public ClusterConfig profile(LatencyProfile value) {
+        profile = value;
+        return this;
+    }
+
+    /** Whether the simulator keeps its objects on disk, where they survive a kill. */
+    public ClusterConfig durableStore(boolean value) {
+        isStoreDurable = value;
+        return this;
+    }
+
+    /** Whether the simulator and the nodes outlive this process. {@link PidFile} finds them later. */
+    public ClusterConfig detached(boolean value) {
+        isDetached = value;
+        return this;
+    }
+
+    /** Whether the nodes require TLS and tokens, from the {@link LocalSecrets} in the subdirectory {@code secrets}. */
+    public ClusterConfig secured(boolean value) {
+        isSecured = value;
+        return this;
+    }
+
+    public ClusterConfig nodeArguments(List<String> values) {
+        nodeArguments = List.copyOf(values);
+        return this;
+    }
+
+    /** These follow, and so override, the options in {@code conf/node.jvm.options}. */
+    public ClusterConfig nodeJvmOptions(List<String> values) {
+        List<String> options = List.copyOf(values);
+        return nodeJvmOptionsByName(name -> options);
+    }
+
+    /** Like {@link #nodeJvmOptions(List)}, with options that depend on {@link ServerProcess#getName}. */
+    public ClusterConfig nodeJvmOptionsByName(Function<String, List<String>> value) {
+        nodeJvmOptions = value;
+        return this;
+    }
+
+    public ClusterConfig simulatorArguments(List<String> values) {
+        simulatorArguments = List.copyOf(values);
+        return this;
+    }
+}

@@ -1,0 +1,27 @@
+package io.varve.localcluster;
+
+import java.net.URI;
+
+/** The URI and credentials of a local cluster's simulator, which accepts any signature. */
+public final class SimulatedStore {
+    public static final String SECRET_ACCESS_KEY = "unchecked";
+
+    private static final String URI_PREFIX = "s3://varve-simulator?endpoint=http://" + Ports.HOST + ":";
+
+    private SimulatedStore() {}
+
+    /** Makes this process sign its S3 requests with placeholder credentials. */
+    public static void setProcessCredentials() {
+        System.setProperty("aws.accessKeyId", "cli");
+        System.setProperty("aws.secretAccessKey", SECRET_ACCESS_KEY);
+    }
+
+    static URI createUri(int port) {
+        return URI.create(URI_PREFIX + port);
+    }
+
+    /** Whether {@code uri} has the form that {@link LocalCluster#getStoreUri} returns for a simulator. */
+    public static boolean isSimulatorUri(String uri) {
+        return uri.startsWith(URI_PREFIX) && uri.substring(URI_PREFIX.length()).matches("\\d+");
+    }
+}

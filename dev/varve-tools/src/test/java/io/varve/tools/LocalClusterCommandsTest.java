@@ -1,0 +1,123 @@
+package io.varve.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.varve.cli.CommandResult;
+import io.varve.cli.VarveCommand;
+import io.varve.localcluster.JavaCommand;
+import io.varve.localcluster.JavaProcess;
+import io.varve.localcluster.PidFile;
+import io.varve.localcluster.Polling;
+import io.varve.localcluster.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterCommandsTest {
+    private static final List<String> JSON = List.of("--output=json");
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void demoVerifiesEveryCommit() {
+        JsonNode report = CommandResult.runCommand(JSON, "demo").parseJson(0);
+
+        assertThat(report.get("commits_acknowledged").longValue()).isGreaterThanOrEqualTo(3600);
+        assertThat(report.get("write_stall_ms").longValue()).isPositive();
+        assertThat(List.of("duplicates", "losses", "unexpected_blocks", "uncertain_outcomes", "commits_rejected"))
+                .allSatisfy(field -> assertThat(report.get(field).numberValue()).isEqualTo(0));
+    }
+
+    @Test
+    void detachedClusterKeepsDataAcrossDownAndUp() {
+        int port = allocateBasePort();
+        List<String> options = List.of("--endpoints=127.0.0.1:" + port, "--output=json");
+        try {
+            startDetached(port);
+            CommandResult.runCommand(options, "db", "create", "acme").assertExitCode(0);
+            CommandResult.runCommand(options, "commit", "acme", "--table=events")
+                    .assertExitCode(0);
+            assertThat(CommandResult.runCommand(createUpArguments(port), "--detach")
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("already running");
+            assertThat(stopCluster()).isEqualTo(2);
+            assertThat(stopCluster()).isZero();
+
+            startDetached(port);
+            assertThat(CommandResult.runCommand(options, "db", "describe", "acme")
+                            .parseJson(0)
+                            .get("version")
+                            .numberValue())
+                    .isEqualTo(1);
+        } finally {
+            stopCluster();
+        }
+    }
+
+    @Test
+    void childrenExitWhenParentIsKilled() {
+        try (JavaProcess parent = createUpCommand(allocateBasePort()).piped().start()) {
+            assertThat(parent.readLine()).as(parent::readLogTail).startsWith("endpoints:");
+            assertThat(PidFile.findRunning(directory)).hasSize(2);
+
+            parent.kill();
+
+            Polling.waitUntil(
+                    "the children to exit",
+                    TIMEOUT,
+                    () -> PidFile.findRunning(directory).isEmpty());
+        } finally {
+            stopCluster();
+        }
+    }
+
+    @Test
+    void downIgnoresReusedPid() throws IOException {
+        Process unrelated = new ProcessBuilder("sleep", "60").start();
+        try {
+            Files.writeString(directory.resolve("node-0.pid"), unrelated.pid() + "\n");
+
+            assertThat(stopCluster()).isZero();
+            assertThat(unrelated.isAlive()).isTrue();
+        } finally {
+            unrelated.destroyForcibly();
+        }
+    }
+
+    private void startDetached(int port) {
+        try (JavaProcess process =
+                createUpCommand(port).addArguments(List.of("--detach")).start()) {
+            assertThat(process.waitForExit(TIMEOUT)).as(process::readLogTail).isZero();
+        }
+    }
+
+    private int stopCluster() {
+        return CommandResult.runCommand(JSON, "down", "--dir", directory)
+                .parseJson(0)
+                .get("stopped_process_count")
+                .intValue();
+    }
+
+    private JavaCommand createUpCommand(int port) {
+        return new JavaCommand(VarveCommand.class.getName(), directory.resolve("up.log"))
+                .addArguments(createUpArguments(port));
+    }
+
+    private List<String> createUpArguments(int port) {
+        return List.of(
+                "up", "--nodes=1", "--shards=2", "--store-profile=none", "--dir=" + directory, "--base-port=" + port);
+    }
+
+    /** The simulator uses the port below the base port. */
+    private static int allocateBasePort() {
+        return Ports.allocatePorts(2) + 1;
+    }
+}
