@@ -1,9 +1,21 @@
 package io.varve.storage;
 
+import java.util.OptionalLong;
+
 /** The result of one attempt at a conditional write. */
 public sealed interface WriteResult {
-    /** The write is durable, and the object has the version token {@code token}. */
-    record Applied(String token) implements WriteResult {}
+    /**
+     * The write is durable.
+     *
+     * @param token the version token of the object
+     * @param storeTimeMillis the store's own clock during the request, rounded down by less than a second. It is empty
+     *     if the store has no clock that is independent of the caller's
+     */
+    record Applied(String token, OptionalLong storeTimeMillis) implements WriteResult {
+        public Applied(String token) {
+            this(token, OptionalLong.empty());
+        }
+    }
 
     /** The condition was false. The stored object may still be the caller's own, from another attempt. */
     record ConditionFailed() implements WriteResult {}

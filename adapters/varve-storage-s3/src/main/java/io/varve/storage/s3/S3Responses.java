@@ -1,6 +1,7 @@
 package io.varve.storage.s3;
 
 import io.netty.buffer.ByteBufInputStream;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
@@ -12,9 +13,11 @@ import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,7 +37,7 @@ final class S3Responses {
 
     static WriteResult parsePut(HttpReply response, String key) {
         if (response.status() == 200) {
-            return new WriteResult.Applied(getToken(response));
+            return new WriteResult.Applied(getToken(response), findDateMillis(response));
         }
         if (response.status() == 412 || isKeyAbsent(response)) {
             return new WriteResult.ConditionFailed();
@@ -117,6 +120,13 @@ final class S3Responses {
             throw new StorageException("the response has no ETag", null);
         }
         return entityTag.replace("\"", "");
+    }
+
+    private static OptionalLong findDateMillis(HttpReply response) {
+        Date date = DateFormatter.parseHttpDate(response.headers().get(HttpHeaderNames.DATE, ""));
+        return date == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(date.toInstant().toEpochMilli());
     }
 
     private static void checkStatus(HttpReply response) {
