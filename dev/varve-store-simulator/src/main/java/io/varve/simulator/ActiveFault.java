@@ -21,6 +21,9 @@ final class ActiveFault {
     private long burstStartMillis;
     private long injectedCount;
 
+    /** The time, since {@code startNanos}, at which the last queued body has passed the link. */
+    private long linkIdleNanos;
+
     ActiveFault(Fault fault, SplittableRandom random, long startNanos) {
         fault.checkRanges();
         this.fault = fault;
@@ -46,10 +49,10 @@ final class ActiveFault {
             return;
         }
         synchronized (this) {
-            if (isActive(nowNanos) && !acquireToken(key, nowNanos) && random.nextDouble() < fault.probability) {
+            if (isActive(nowNanos) && !acquireTokens(request, key, nowNanos) && random.nextDouble() < fault.probability) {
                 injectedCount++;
                 long delayMillis = random.nextLong(fault.minDelayMillis, fault.maxDelayMillis + 1);
-                plan.addFault(fault, TimeUnit.MILLISECONDS.toNanos(delayMillis));
+                plan.addFault(fault, TimeUnit.MILLISECONDS.toNanos(delayMillis) + enqueueBody(request, nowNanos));
             }
         }
     }
@@ -77,14 +80,26 @@ final class ActiveFault {
     }
 
     /** Returns true if this fault is a rate limit and the request is within it. */
-    private boolean acquireToken(String key, long nowNanos) {
+    private boolean acquireTokens(S3Request request, String key, long nowNanos) {
         if (fault.kind != FaultKind.KEY_RATE_LIMIT && fault.kind != FaultKind.PREFIX_RATE_LIMIT) {
             return false;
         }
-        String partition = fault.kind == FaultKind.KEY_RATE_LIMIT ? key : getPrefix(key);
+        boolean isPerKey = fault.kind == FaultKind.KEY_RATE_LIMIT;
+        String partition = request.bucketPath() + (isPerKey ? key : getPrefix(key));
         return tokenBuckets
                 .get(partition, unused -> new TokenBucket(fault.ratePerSecond, nowNanos))
-                .acquireToken(nowNanos);
+                .acquireTokens(isPerKey ? 1 : request.keys().size(), nowNanos);
+    }
+
+    /** Queues the request's body on the fault's link, and returns the time until it has passed or the fault ends. */
+    private long enqueueBody(S3Request request, long nowNanos) {
+        if (fault.bytesPerSecond == 0) {
+            return 0;
+        }
+        long elapsedNanos = Math.max(0, nowNanos - startNanos);
+        linkIdleNanos = Math.max(linkIdleNanos, elapsedNanos)
+                + (long) ((double) request.getMinimumWorkload().byteCount() * 1e9 / fault.bytesPerSecond);
+        return Math.min(linkIdleNanos, TimeUnit.MILLISECONDS.toNanos(fault.durationMillis)) - elapsedNanos;
     }
 
     private String getPrefix(String key) {
@@ -105,14 +120,16 @@ final class ActiveFault {
             this.refillNanos = nowNanos;
         }
 
-        boolean acquireToken(long nowNanos) {
+        /** A request for more tokens than the bucket holds needs a full bucket, and leaves a debt. */
+        boolean acquireTokens(int count, long nowNanos) {
             long elapsedNanos = Math.max(0, nowNanos - refillNanos);
             refillNanos += elapsedNanos;
-            tokenCount = Math.min(Math.max(1, ratePerSecond), tokenCount + ratePerSecond * (double) elapsedNanos / 1e9);
-            if (tokenCount < 1) {
+            double capacity = Math.max(1, ratePerSecond);
+            tokenCount = Math.min(capacity, tokenCount + ratePerSecond * (double) elapsedNanos / 1e9);
+            if (tokenCount < Math.min(count, capacity)) {
                 return false;
             }
-            tokenCount--;
+            tokenCount -= count;
             return true;
         }
     }

@@ -1,5 +1,7 @@
 package io.varve.simulator;
 
+import io.netty.handler.timeout.IdleStateEvent;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -32,6 +34,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private boolean isResponsePending;
     private boolean keepAlive = true;
     private long startNanos;
+    private long objectRequestCount;
     private @Nullable RequestHead head;
     private @Nullable Upload upload;
     private ByteArrayOutputStream document = new ByteArrayOutputStream(0);
@@ -82,6 +85,16 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         discardRequest();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent
+                && objectRequestCount > 0
+                && !isResponsePending
+                && scheduler.getImperfections().closesIdleConnections()) {
+            channel.close();
+        }
     }
 
     @Override
@@ -148,6 +161,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         } else {
             S3Request request = upload != null ? upload.finishRequest() : parseRequest(head);
             upload = null;
+            keepAlive &= ++objectRequestCount < scheduler.getImperfections().maxConnectionRequests();
             scheduler.scheduleRequest(request, head.getCaller(), startNanos, timer, this::sendResponse);
         }
     }

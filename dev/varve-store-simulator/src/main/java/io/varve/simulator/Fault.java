@@ -41,6 +41,7 @@ public final class Fault {
     long maxDelayMillis;
     double multiplier = 5;
     double ratePerSecond;
+    double bytesPerSecond;
     int prefixDepth = 2;
 
     @JsonCreator
@@ -121,6 +122,12 @@ public final class Fault {
         return this;
     }
 
+    /** Makes the selected request bodies share a link of this rate, and adds their queueing time to the delay. */
+    public Fault bytesPerSecond(double bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
+        return this;
+    }
+
     /** Sets how many leading path segments of a key form its prefix for PREFIX_RATE_LIMIT. */
     public Fault prefixDepth(int prefixDepth) {
         this.prefixDepth = prefixDepth;
@@ -137,6 +144,7 @@ public final class Fault {
         Arguments.checkRange("maxDelayMillis", maxDelayMillis, minDelayMillis, MAX_MILLIS);
         Arguments.checkRange("multiplier", multiplier, 0, 10_000);
         Arguments.checkRange("ratePerSecond", ratePerSecond, 0, 1_000_000_000);
+        Arguments.checkRange("bytesPerSecond", bytesPerSecond, 0, Long.MAX_VALUE);
         Arguments.checkRange("prefixDepth", prefixDepth, 0, 1024);
     }
 }

@@ -1,5 +1,8 @@
 package io.varve.simulator;
 
+import java.util.List;
+import com.dynatrace.hash4j.hashing.Hashing;
+
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -12,17 +15,26 @@ final class FaultInjector {
     private final Map<Long, ActiveFault> faults = new ConcurrentSkipListMap<>();
     private final SplittableRandom faultRandom;
     private final SplittableRandom requestRandom;
+    private final long seed;
     private volatile LatencyModel latencyModel;
+    private volatile List<ActiveFault> profileFaults;
     private long lastFaultId;
 
     FaultInjector(LatencyModel latencyModel, long seed) {
         this.latencyModel = latencyModel;
         this.faultRandom = new SplittableRandom(seed);
         this.requestRandom = faultRandom.split();
+        this.seed = seed;
+        this.profileFaults = activateFaults(latencyModel.profile(), faultRandom);
     }
 
-    void setLatencyModel(LatencyModel latencyModel) {
+    synchronized void setLatencyModel(LatencyModel latencyModel) {
         this.latencyModel = latencyModel;
+        this.profileFaults = activateFaults(latencyModel.profile(), faultRandom);
+    }
+
+    Imperfections getImperfections() {
+        return latencyModel.profile().getImperfections();
     }
 
     synchronized long addFault(Fault fault) {
@@ -51,10 +63,20 @@ final class FaultInjector {
         synchronized (requestRandom) {
             random = requestRandom.split();
         }
-        FaultPlan plan = new FaultPlan(latencyModel, random);
+        long keySeed = seed + Hashing.komihash5_0().hashCharsToLong(request.keys().get(0));
+        FaultPlan plan = new FaultPlan(latencyModel, random, keySeed);
         for (ActiveFault fault : faults.values()) {
             fault.injectInto(plan, request, caller, nowNanos);
         }
+        for (ActiveFault fault : profileFaults) {
+            fault.injectInto(plan, request, caller, nowNanos);
+        }
         return plan;
+    }
+
+    private static List<ActiveFault> activateFaults(LatencyProfile profile, SplittableRandom random) {
+        return profile.getImperfections().faults().stream()
+                .map(fault -> new ActiveFault(fault, random.split(), System.nanoTime()))
+                .toList();
     }
 }

@@ -20,11 +20,11 @@ public enum FaultKind {
     OVERLAP_CONFLICT,
     /** No effect, answered 503 SlowDown. */
     THROTTLE,
-    /** Like {@link #THROTTLE}, for requests above the fault's rate on one prefix. */
+    /** Like {@link #THROTTLE}, for requests above the fault's rate on one prefix. Each deleted key counts. */
     PREFIX_RATE_LIMIT,
     /** Like {@link #THROTTLE}, for requests above the fault's rate on one key. */
     KEY_RATE_LIMIT,
-    /** Adds the fault's delay to the latency. */
+    /** Adds the fault's delay to the latency, and the time that a body waits for {@link Fault#bytesPerSecond}. */
     HANG,
     /** Multiplies the latency. With {@link Fault#bursts}, this gives correlated slow periods. */
     SLOW,
@@ -46,7 +46,7 @@ public enum FaultKind {
         return switch (this) {
             case APPLIED_THEN_412, CONFLICT, OVERLAP_CONFLICT ->
                 request instanceof PutRequest put && put.isConditional();
-            case APPLIED_LATE -> operation == Operation.PUT || operation == Operation.DELETE;
+            case APPLIED_LATE -> operation.isWrite();
             case PARTIAL_DELETE -> request instanceof BulkDeleteRequest;
             case SHORT_LIST, SHUFFLED_LIST -> operation == Operation.LIST;
             case CORRUPT_READ, TRUNCATED_READ -> operation == Operation.GET;

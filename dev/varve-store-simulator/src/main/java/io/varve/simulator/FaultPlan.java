@@ -11,12 +11,14 @@ final class FaultPlan {
     private final LatencyModel latencyModel;
     private final SplittableRandom random;
     private final long latencySeed;
+    private final long keySeed;
     private @Nullable FaultKind exclusiveKind;
     private long exclusiveDelayNanos;
     private long hangNanos;
     private double multiplier = 1;
 
-    FaultPlan(LatencyModel latencyModel, SplittableRandom random) {
+    FaultPlan(LatencyModel latencyModel, SplittableRandom random, long keySeed) {
+        this.keySeed = keySeed;
         this.latencyModel = latencyModel;
         this.random = random;
         this.latencySeed = random.nextLong();
@@ -57,8 +59,15 @@ final class FaultPlan {
     /** Every call uses the same random draws, so the latency can be refined once the size of a read is known. */
     long getLatencyNanos(Workload workload) {
         long nanos = latencyModel.sampleNanos(
-                workload.operation(), workload.byteCount(), workload.keyCount(), new SplittableRandom(latencySeed));
+                workload.operation(), workload.byteCount(), workload.keyCount(), new SplittableRandom(latencySeed), new SplittableRandom(keySeed));
         return (long) ((double) nanos * multiplier) + hangNanos;
+    }
+
+    /** Draws the time at which the request takes effect, inside a window of {@code latencyNanos}. */
+    long sampleEffectNanos(Operation operation, long latencyNanos) {
+        double startShare = operation.isWrite() ? latencyModel.profile().getImperfections().writeEffectStart() : 0;
+        long startNanos = (long) (startShare * (double) latencyNanos);
+        return startNanos + random.nextLong(latencyNanos - startNanos + 1);
     }
 
     /** Returns the response if the request is never executed, and otherwise null. */

@@ -21,14 +21,30 @@ public record LatencyModel(LatencyProfile profile, double multiplier) {
      * @param keyCount the keys listed or deleted
      */
     public long sampleNanos(Operation operation, long byteCount, int keyCount, RandomGenerator random) {
+        return sampleNanos(operation, byteCount, keyCount, random, random);
+    }
+
+    /** Draws the part of the latency that belongs to the key from {@code keyRandom}, whose state the key must determine. */
+    public long sampleNanos(
+            Operation operation, long byteCount, int keyCount, RandomGenerator random, RandomGenerator keyRandom) {
         LatencyProfile.Distribution distribution = profile.getDistribution(operation);
         double medianMillis = distribution.baseMillis()
                 + distribution.millisPerMib() * (double) byteCount / (1 << 20)
                 + distribution.millisPerKey() * keyCount;
-        double millis = medianMillis * StrictMath.exp(distribution.sigma() * random.nextGaussian());
-        if (random.nextDouble() < distribution.extraProbability()) {
-            millis += distribution.extraMeanMillis() * random.nextExponential();
+        double keyShare = operation.isWrite() ? profile.getImperfections().keyDelayShare() : 0;
+        double deviation = Math.sqrt(1 - keyShare) * random.nextGaussian();
+        double extraMillis = sampleExtraMillis(distribution, 1 - keyShare, random);
+        if (keyShare > 0) {
+            deviation += Math.sqrt(keyShare) * keyRandom.nextGaussian();
+            extraMillis += sampleExtraMillis(distribution, keyShare, keyRandom);
         }
+        double millis = medianMillis * StrictMath.exp(distribution.sigma() * deviation) + extraMillis;
         return (long) (millis * multiplier * 1e6);
+    }
+
+    private static double sampleExtraMillis(LatencyProfile.Distribution distribution, double share, RandomGenerator random) {
+        return random.nextDouble() < share * distribution.extraProbability()
+                ? distribution.extraMeanMillis() * random.nextExponential()
+                : 0;
     }
 }

@@ -8,6 +8,8 @@ import java.util.Locale;
 public enum LatencyProfile {
     S3,
     S3_WIDE,
+    /** {@link #S3} as a new, imperfect bucket: rate limits, errors, delays that follow the key, and short connections. */
+    S3_ROUGH,
     /** S3 Express One Zone. Its list pages are unordered. */
     EXPRESS,
     NONE;
@@ -33,9 +35,9 @@ public enum LatencyProfile {
     }
 
     Distribution getDistribution(Operation operation) {
-        boolean isWrite = operation == Operation.PUT || operation == Operation.DELETE;
+        boolean isWrite = operation.isWrite();
         return switch (this) {
-            case S3 ->
+            case S3, S3_ROUGH ->
                 switch (operation) {
                     case PUT -> new Distribution(40, 0.30, 25, 0, 0.02, 80);
                     case GET -> new Distribution(25, 0.35, 20, 0, 0.02, 50);
@@ -48,6 +50,10 @@ public enum LatencyProfile {
                 isWrite ? new Distribution(6, 0.15, 5, 0, 0.02, 25) : new Distribution(4, 0.15, 5, 0, 0.01, 15);
             case NONE -> new Distribution(0, 0, 0, 0, 0, 0);
         };
+    }
+
+    Imperfections getImperfections() {
+        return this == S3_ROUGH ? Imperfections.NEW_BUCKET : Imperfections.NONE;
     }
 
     @JsonValue

@@ -44,6 +44,11 @@ final class ListRequest implements S3Request {
     }
 
     @Override
+    public String bucketPath() {
+        return head.getBucketPath();
+    }
+
+    @Override
     public Operation operation() {
         return Operation.LIST;
     }

@@ -15,6 +15,10 @@ public enum Operation {
         this.usdPerMillionRequests = usdPerMillionRequests;
     }
 
+    boolean isWrite() {
+        return this == PUT || this == DELETE;
+    }
+
     public double getUsdPerMillionRequests() {
         return usdPerMillionRequests;
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Executes each request at a uniformly random point inside its latency window, and replies at the window's end. */
+/** Executes each request at a random point inside its latency window, and replies at the window's end. */
 final class RequestScheduler {
     private static final int MAX_PENDING_REQUESTS = 1_000_000;
 
@@ -29,6 +29,10 @@ final class RequestScheduler {
         this.table = table;
         this.faultInjector = faultInjector;
         this.counters = counters;
+    }
+
+    Imperfections getImperfections() {
+        return faultInjector.getImperfections();
     }
 
     /**
@@ -84,7 +88,7 @@ final class RequestScheduler {
                 return;
             }
             runAfter(
-                    plan.getRandom().nextLong(minimumLatencyNanos + 1),
+                    plan.sampleEffectNanos(request.operation(), minimumLatencyNanos),
                     () -> executeRequest()
                             .thenAccept(response ->
                                     scheduleReply(plan.alterResponse(response), plan.getExclusiveDelayNanos())));

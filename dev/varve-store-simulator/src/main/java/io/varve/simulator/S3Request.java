@@ -6,6 +6,9 @@ import java.util.List;
 interface S3Request {
     Operation operation();
 
+    /** The bucket name followed by a slash. */
+    String bucketPath();
+
     /** The keys without the bucket, or the prefix of a list. Never empty. */
     List<String> keys();
 

@@ -1,5 +1,7 @@
 package io.varve.simulator;
 
+import io.netty.handler.timeout.IdleStateHandler;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -120,6 +122,7 @@ public final class StoreSimulator implements AutoCloseable {
                 ScheduledExecutorService timer =
                         timers.get(Math.floorMod(connectionCount.getAndIncrement(), timers.size()));
                 channel.pipeline()
+                        .addLast(new IdleStateHandler(0, 0, Imperfections.IDLE_TIMEOUT_SECONDS))
                         .addLast(new HttpServerCodec(MAX_HEADER_BYTES, MAX_HEADER_BYTES, MAX_READ_BYTES))
                         .addLast(new ConnectionHandler(channel, timer, allocator, scheduler, controlEndpoint));
             }

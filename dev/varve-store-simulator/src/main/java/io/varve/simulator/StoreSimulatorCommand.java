@@ -37,7 +37,7 @@ public final class StoreSimulatorCommand implements Callable<Integer> {
     @Option(
             names = "--profile",
             paramLabel = "P",
-            description = "Latency profile: s3, s3-wide, express or none. Default: ${DEFAULT-VALUE}.")
+            description = "Latency profile: s3, s3-wide, s3-rough, express or none. Default: ${DEFAULT-VALUE}.")
     String profileName = "s3";
 
     @Option(

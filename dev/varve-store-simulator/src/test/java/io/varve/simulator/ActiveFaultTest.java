@@ -12,7 +12,7 @@ class ActiveFaultTest {
         ActiveFault activeFault = new ActiveFault(fault, new SplittableRandom(seed), 0);
         StringBuilder injections = new StringBuilder();
         for (long millis = 0; millis < 20_000; millis++) {
-            FaultPlan plan = new FaultPlan(new LatencyModel(LatencyProfile.NONE), new SplittableRandom(0));
+            FaultPlan plan = new FaultPlan(new LatencyModel(LatencyProfile.NONE), new SplittableRandom(0), 0);
             activeFault.injectInto(plan, new DeleteRequest("b/", "k"), "", millis * 1_000_000);
             injections.append(plan.hasFault(fault.kind) ? '1' : '0');
         }

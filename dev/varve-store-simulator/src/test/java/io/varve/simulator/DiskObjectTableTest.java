@@ -92,6 +92,6 @@ class DiskObjectTableTest {
 
     private static CompletableFuture<Response> executeRequest(ObjectTable table, S3Request request) {
         return table.executeRequest(
-                request, new FaultPlan(new LatencyModel(LatencyProfile.NONE), new SplittableRandom(0)));
+                request, new FaultPlan(new LatencyModel(LatencyProfile.NONE), new SplittableRandom(0), 0));
     }
 }

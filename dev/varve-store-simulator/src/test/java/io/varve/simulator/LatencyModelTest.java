@@ -13,6 +13,7 @@ class LatencyModelTest {
     @ParameterizedTest
     @CsvSource({
         "s3,1,PUT,0,0,40.28,104.1",
+        "s3-rough,1,PUT,0,0,40.28,104.1",
         "s3,1,PUT,4,0,140.77,295.3",
         "s3,0.5,PUT,0,0,20.14,52.1",
         "s3,1,GET,1,0,45.33,112.9",

@@ -45,7 +45,7 @@ final class ClusterOptions {
             names = "--store-profile",
             scope = INHERIT,
             paramLabel = "P",
-            description = "s3, s3-wide, express or none. Default: s3.")
+            description = "s3, s3-wide, s3-rough, express or none. Default: s3.")
     String profileName = "s3";
 
     @Option(
