@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             BlocksWorkload.class,
             PeakWorkload.class,
             FailoverWorkload.class,
+            DisturbanceWorkload.class,
             OverloadWorkload.class,
             ImportWorkload.class,
             IsolationWorkload.class,

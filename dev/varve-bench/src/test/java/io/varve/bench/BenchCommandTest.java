@@ -29,7 +29,9 @@ class BenchCommandTest {
 
     @Test
     void measuresAndVerifiesFleetOnItsOwnCluster() throws IOException {
-        Report report = runBench("fleet --databases 100 --nodes 1 --shards 2 --node-jvm-option=-Xms128m" + SMALL_LOAD);
+        Report report = runBench(
+                "fleet --uncached-reads 100 --lost-share 0.05 --databases 100 --nodes 1 --shards 2 --node-jvm-option=-Xms128m"
+                        + SMALL_LOAD);
 
         assertThat(List.of(
                         "commits_per_second",
@@ -38,6 +40,8 @@ class BenchCommandTest {
                         "commit_p999_ms",
                         "quiet_commit_p99_ms",
                         "read_p99_ms",
+                        "uncached_read_p99_ms",
+                        "lost_message_commit_p99_ms",
                         "store_put_p50_ms",
                         "store_put_p99_ms",
                         "store_writes_per_commit",
@@ -46,6 +50,19 @@ class BenchCommandTest {
                         "node_live_heap_mib"))
                 .allSatisfy(
                         field -> assertThat(report.getNumber(field)).isFinite().isPositive());
+    }
+
+    @Tag("slow")
+    @Test
+    void disturbancesAreReportedAndLoseNoCommit() throws IOException {
+        Report report = runBench(
+                "disturbance --events crash,network_delay,failing_log --cpus 0 --fault-duration 4s --recovery 8s --databases 20 --nodes 3 --shards 6 --node-jvm-option=-Xms128m"
+                        + SMALL_LOAD);
+
+        assertThat(report.getNumber("calm_commit_p99_ms")).isPositive();
+        assertThat(report.getNumber("commit_max_ms")).isGreaterThan(150);
+        assertThat(report.toJson())
+                .containsPattern("\"name\":\"failing_log\"[^}]*\"read_max_ms\":[0-9][^}]*\"recovery_ms\":[1-9]");
     }
 
     @Tag("slow")
@@ -115,6 +132,9 @@ class BenchCommandTest {
         "index --blocks 5, multiple of 1000000",
         "read --scan-mib 0, expected 32 to",
         "overload --cpus 0, --cpus times --nodes is 0",
+        "disturbance --cpus 0, busy_cpus needs --cpus",
+        "disturbance --nodes 2, at least 3",
+        "fleet --lost-share 2, expected 0 to 0.5",
         "failover --duration 2s, at least 9 s",
         "hot --nodes 2 --endpoints unused, exclude --endpoints"
     })

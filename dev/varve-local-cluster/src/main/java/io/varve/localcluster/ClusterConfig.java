@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link LocalCluster}. The default is 3 nodes on free ports and an in-memory simulator. */
@@ -31,6 +32,7 @@ public final class ClusterConfig {
     boolean isSecured;
     List<String> nodeArguments = List.of();
     Function<String, List<String>> nodeJvmOptions = name -> List.of();
+    IntFunction<List<String>> nodeLauncher = index -> List.of();
     List<String> simulatorArguments = List.of();
 
     /** {@code directory} receives logs, pid files and a durable store. The cluster never deletes it. */
@@ -103,6 +105,12 @@ public final class ClusterConfig {
     /** Like {@link #nodeJvmOptions(List)}, with options that depend on {@link ServerProcess#getName}. */
     public ClusterConfig nodeJvmOptionsByName(Function<String, List<String>> value) {
         nodeJvmOptions = value;
+        return this;
+    }
+
+    /** Maps the index of a node to the words that precede its command line, such as {@code taskset --cpu-list 0}. */
+    public ClusterConfig nodeLauncher(IntFunction<List<String>> value) {
+        nodeLauncher = value;
         return this;
     }
 

@@ -19,6 +19,7 @@ public final class JavaCommand {
     private final List<String> arguments = new ArrayList<>();
     private final Map<String, String> environment = new TreeMap<>();
     private String classPath = System.getProperty("java.class.path");
+    private List<String> launcher = List.of();
     private boolean isPiped;
     private boolean isDetached;
 
@@ -62,6 +63,12 @@ public final class JavaCommand {
         return this;
     }
 
+    /** Precedes the JVM's command line with {@code words}, a program such as taskset that replaces itself with the JVM. */
+    JavaCommand launcher(List<String> words) {
+        launcher = List.copyOf(words);
+        return this;
+    }
+
     /** Connects the child's stdin and stdout to this process. */
     public JavaCommand piped() {
         isPiped = true;
@@ -79,6 +86,7 @@ public final class JavaCommand {
         if (isDetached) {
             command.addAll(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
         }
+        command.addAll(launcher);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions);
         command.add(mainClassName);

@@ -149,7 +149,8 @@ public final class LocalCluster implements AutoCloseable {
         return fetchStatuses(getRunningNodes());
     }
 
-    private List<ClusterDescriptor> fetchStatuses(List<ServerProcess> responders) {
+    /** Returns the view of each of {@code responders} that answers. */
+    public List<ClusterDescriptor> fetchStatuses(List<ServerProcess> responders) {
         Request request = Request.newBuilder()
                 .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
                 .build();
@@ -232,6 +233,7 @@ public final class LocalCluster implements AutoCloseable {
     private ServerProcess startNode(ClusterConfig config, int index) {
         String name = NODE_NAME_PREFIX + index;
         JavaCommand command = createCommand(name, NodeCommand.class.getName())
+                .launcher(config.nodeLauncher.apply(index))
                 .addJvmOptions(JvmOptions.readOptions("node"))
                 .addJvmOptions(config.nodeJvmOptions.apply(name))
                 .addArguments(List.of("--store", storeUri.toString()))

@@ -15,8 +15,8 @@ public final class Ports {
     static final String HOST = "127.0.0.1";
 
     // Below the kernel's ephemeral range, where any new socket could take a port while its server starts or is down.
-    private static final int MIN_PORT = 20_000;
-    private static final int MAX_PORT = 32_767;
+    private static final int MIN_PORT = readPort("VARVE_MIN_LOCAL_PORT", 20_000);
+    private static final int MAX_PORT = readPort("VARVE_MAX_LOCAL_PORT", 32_767);
     private static final int MAX_ATTEMPTS = 100;
     private static final BitSet ALLOCATED_PORTS = new BitSet();
 
@@ -67,6 +67,11 @@ public final class Ports {
         } catch (IOException e) {
             return false;
         }
+    }
+
+    private static int readPort(String variableName, int defaultPort) {
+        String value = System.getenv(variableName);
+        return value == null ? defaultPort : Integer.parseInt(value);
     }
 
     static String formatAddress(int port) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,11 +13,14 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -25,7 +29,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Cuts links between local processes without privileges. Each process reaches the nodes through its own HTTP CONNECT
+ * Cuts, slows and limits links between local processes without privileges. Each process reaches the nodes through its own HTTP CONNECT
  * proxy, which thus knows both ends of every connection. A cut holds bytes back, as TCP does while packets are lost.
  */
 public final class ProxyNetwork implements AutoCloseable {
@@ -38,6 +42,8 @@ public final class ProxyNetwork implements AutoCloseable {
     private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
     private final Set<Tunnel> tunnels = ConcurrentHashMap.newKeySet();
     private final Map<Integer, String> nodeNamesByPort = new ConcurrentHashMap<>();
+    private final Map<String, TrafficShaper> egressShapers = new ConcurrentHashMap<>();
+    private final Map<String, TrafficShaper> ingressShapers = new ConcurrentHashMap<>();
     private final Set<Link> cutLinks = new HashSet<>();
 
     /** One direction between two processes. */
@@ -77,6 +83,16 @@ public final class ProxyNetwork implements AutoCloseable {
                     node.getName());
             addNode(node.getName(), HostAndPort.fromString(node.getAddress()).getPort());
         }
+    }
+
+    /** Returns the shaper of all that {@code process} sends. */
+    public TrafficShaper getEgress(String process) {
+        return egressShapers.computeIfAbsent(process, unused -> new TrafficShaper());
+    }
+
+    /** Returns the shaper of all that {@code process} receives. */
+    public TrafficShaper getIngress(String process) {
+        return ingressShapers.computeIfAbsent(process, unused -> new TrafficShaper());
     }
 
     public synchronized void cutLinks(Collection<Link> links) {
@@ -145,20 +161,40 @@ public final class ProxyNetwork implements AutoCloseable {
         Socket source = isToNode ? tunnel.callerSocket() : tunnel.nodeSocket();
         Socket target = isToNode ? tunnel.nodeSocket() : tunnel.callerSocket();
         byte[] buffer = new byte[BUFFER_BYTES];
+        CompletableFuture<Void> delayedWrite = CompletableFuture.completedFuture(null);
         try {
             target.setTcpNoDelay(true);
             for (int count = 0; count >= 0; count = source.getInputStream().read(buffer)) {
                 waitWhileCut(tunnel, isToNode);
-                target.getOutputStream().write(buffer, 0, count);
+                Link link = getLink(tunnel, isToNode);
+                long delayNanos = getEgress(link.sender()).admitBytes(count)
+                        + getIngress(link.receiver()).admitBytes(count);
+                if (delayNanos == 0 && delayedWrite.isDone()) {
+                    target.getOutputStream().write(buffer, 0, count);
+                } else {
+                    byte[] bytes = Arrays.copyOf(buffer, count);
+                    long dueNanos = System.nanoTime() + delayNanos;
+                    delayedWrite = delayedWrite.thenRunAsync(() -> writeWhenDue(target, bytes, dueNanos), threads);
+                }
             }
         } catch (IOException e) {
             // A reset ends the tunnel like the end of the stream does.
         }
+        delayedWrite.join();
         // Bytes that the other direction holds still arrive, as the last request of a dead worker would.
         waitWhileCut(tunnel, isToNode);
         closeSocket(target);
         if (source.isClosed()) {
             tunnels.remove(tunnel);
+        }
+    }
+
+    private static void writeWhenDue(Socket target, byte[] bytes, long dueNanos) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(dueNanos - System.nanoTime()));
+        try {
+            target.getOutputStream().write(bytes);
+        } catch (IOException e) {
+            closeSocket(target);
         }
     }
 
@@ -173,10 +209,14 @@ public final class ProxyNetwork implements AutoCloseable {
     }
 
     private boolean isCut(Tunnel tunnel, boolean isToNode) {
+        return cutLinks.contains(getLink(tunnel, isToNode));
+    }
+
+    private Link getLink(Tunnel tunnel, boolean isToNode) {
         Link link = new Link(
                 tunnel.caller(),
                 nodeNamesByPort.getOrDefault(tunnel.nodeSocket().getPort(), ""));
-        return cutLinks.contains(isToNode ? link : link.reverse());
+        return isToNode ? link : link.reverse();
     }
 
     private void closeTunnel(Tunnel tunnel) {

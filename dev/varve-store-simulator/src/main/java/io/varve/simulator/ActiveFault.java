@@ -49,7 +49,9 @@ final class ActiveFault {
             return;
         }
         synchronized (this) {
-            if (isActive(nowNanos) && !acquireTokens(request, key, nowNanos) && random.nextDouble() < fault.probability) {
+            if (isActive(nowNanos)
+                    && !acquireTokens(request, key, nowNanos)
+                    && random.nextDouble() < fault.probability) {
                 injectedCount++;
                 long delayMillis = random.nextLong(fault.minDelayMillis, fault.maxDelayMillis + 1);
                 plan.addFault(fault, TimeUnit.MILLISECONDS.toNanos(delayMillis) + enqueueBody(request, nowNanos));

@@ -1,8 +1,7 @@
 package io.varve.simulator;
 
-import java.util.List;
 import com.dynatrace.hash4j.hashing.Hashing;
-
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -63,7 +62,8 @@ final class FaultInjector {
         synchronized (requestRandom) {
             random = requestRandom.split();
         }
-        long keySeed = seed + Hashing.komihash5_0().hashCharsToLong(request.keys().get(0));
+        long keySeed =
+                seed + Hashing.komihash5_0().hashCharsToLong(request.keys().get(0));
         FaultPlan plan = new FaultPlan(latencyModel, random, keySeed);
         for (ActiveFault fault : faults.values()) {
             fault.injectInto(plan, request, caller, nowNanos);

@@ -59,13 +59,18 @@ final class FaultPlan {
     /** Every call uses the same random draws, so the latency can be refined once the size of a read is known. */
     long getLatencyNanos(Workload workload) {
         long nanos = latencyModel.sampleNanos(
-                workload.operation(), workload.byteCount(), workload.keyCount(), new SplittableRandom(latencySeed), new SplittableRandom(keySeed));
+                workload.operation(),
+                workload.byteCount(),
+                workload.keyCount(),
+                new SplittableRandom(latencySeed),
+                new SplittableRandom(keySeed));
         return (long) ((double) nanos * multiplier) + hangNanos;
     }
 
     /** Draws the time at which the request takes effect, inside a window of {@code latencyNanos}. */
     long sampleEffectNanos(Operation operation, long latencyNanos) {
-        double startShare = operation.isWrite() ? latencyModel.profile().getImperfections().writeEffectStart() : 0;
+        double startShare =
+                operation.isWrite() ? latencyModel.profile().getImperfections().writeEffectStart() : 0;
         long startNanos = (long) (startShare * (double) latencyNanos);
         return startNanos + random.nextLong(latencyNanos - startNanos + 1);
     }

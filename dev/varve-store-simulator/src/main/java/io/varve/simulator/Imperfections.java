@@ -33,10 +33,15 @@ record Imperfections(
                     createPartitionLimit(5_500, Operation.GET, Operation.HEAD, Operation.LIST),
                     new Fault(FaultKind.THROTTLE).probability(1.0 / 1_000),
                     new Fault(FaultKind.INTERNAL_ERROR).probability(1.0 / 2_000),
-                    new Fault(FaultKind.HANG).probability(1.0 / 2_000).delay(Duration.ofMillis(500), Duration.ofSeconds(3)),
+                    new Fault(FaultKind.HANG)
+                            .probability(1.0 / 2_000)
+                            .delay(Duration.ofMillis(500), Duration.ofSeconds(3)),
                     new Fault(FaultKind.REPLY_LOST).probability(1.0 / 10_000)));
 
     private static Fault createPartitionLimit(double ratePerSecond, Operation... operations) {
-        return new Fault(FaultKind.PREFIX_RATE_LIMIT).prefixDepth(0).ratePerSecond(ratePerSecond).operations(operations);
+        return new Fault(FaultKind.PREFIX_RATE_LIMIT)
+                .prefixDepth(0)
+                .ratePerSecond(ratePerSecond)
+                .operations(operations);
     }
 }

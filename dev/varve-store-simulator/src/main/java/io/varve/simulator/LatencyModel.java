@@ -42,7 +42,8 @@ public record LatencyModel(LatencyProfile profile, double multiplier) {
         return (long) (millis * multiplier * 1e6);
     }
 
-    private static double sampleExtraMillis(LatencyProfile.Distribution distribution, double share, RandomGenerator random) {
+    private static double sampleExtraMillis(
+            LatencyProfile.Distribution distribution, double share, RandomGenerator random) {
         return random.nextDouble() < share * distribution.extraProbability()
                 ? distribution.extraMeanMillis() * random.nextExponential()
                 : 0;

@@ -20,7 +20,9 @@ class LatencyWindowTest {
 
     @Test
     void roughWritesTakeEffectInLastTenthOfWindow() {
-        assertThat(sampleEffectShares(LatencyProfile.S3_ROUGH)).allMatch(share -> share > 0.89).anyMatch(share -> share < 0.91);
+        assertThat(sampleEffectShares(LatencyProfile.S3_ROUGH))
+                .allMatch(share -> share > 0.89)
+                .anyMatch(share -> share < 0.91);
     }
 
     /** Returns, for each of 1,000 writes, the share of its latency that passed before its effect. */

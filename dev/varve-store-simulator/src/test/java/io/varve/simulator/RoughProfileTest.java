@@ -39,10 +39,12 @@ class RoughProfileTest {
 
     @Test
     void eachBucketHasOneWriteLimitThatCountsDeletedKeys() {
-        assertThat(countAdmitted(new BulkDeleteRequest("b/", Collections.nCopies(1_000, "x/y/z"), true))).isEqualTo(3);
+        assertThat(countAdmitted(new BulkDeleteRequest("b/", Collections.nCopies(1_000, "x/y/z"), true)))
+                .isEqualTo(3);
         assertThat(countAdmitted(new DeleteRequest("b/", "other/prefix/k"))).isEqualTo(500);
         assertThat(countAdmitted(new DeleteRequest("c/", "k"))).isEqualTo(3_500);
-        assertThat(countAdmitted(new ReadRequest(Operation.GET, "b/", "k", "", null, null))).isEqualTo(5_500);
+        assertThat(countAdmitted(new ReadRequest(Operation.GET, "b/", "k", "", null, null)))
+                .isEqualTo(5_500);
     }
 
     @Test
@@ -53,14 +55,20 @@ class RoughProfileTest {
 
     @Test
     void connectionClosesAfterItsHundredthRequest() throws IOException {
-        try (StoreSimulator simulator = StoreSimulator.start(
-                        new SimulatorConfig().profile(LatencyProfile.S3_ROUGH).latencyMultiplier(0).seed(1));
+        try (StoreSimulator simulator = StoreSimulator.start(new SimulatorConfig()
+                        .profile(LatencyProfile.S3_ROUGH)
+                        .latencyMultiplier(0)
+                        .seed(1));
                 HttpConnection connection = new HttpConnection(simulator.getEndpoint())) {
             for (int count = 1; count <= 100; count++) {
-                assertThat(connection.sendRequest("GET", "/b/k", new byte[0]).headers().get("Connection"))
+                assertThat(connection
+                                .sendRequest("GET", "/b/k", new byte[0])
+                                .headers()
+                                .get("Connection"))
                         .isEqualTo(count == 100 ? "close" : null);
             }
-            assertThatThrownBy(() -> connection.sendRequest("GET", "/b/k", new byte[0])).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> connection.sendRequest("GET", "/b/k", new byte[0]))
+                    .isInstanceOf(IOException.class);
         }
     }
 
@@ -74,12 +82,14 @@ class RoughProfileTest {
     /** Compares the latencies of pairs of writes, whose keys have the same suffix after the two prefixes. */
     private double measureMedianLogRatio(String firstPrefix, String secondPrefix) {
         return IntStream.range(0, 20_000)
-                .mapToDouble(index -> Math.abs(Math.log(sampleNanos(firstPrefix + index) / sampleNanos(secondPrefix + index))))
+                .mapToDouble(index ->
+                        Math.abs(Math.log(sampleNanos(firstPrefix + index) / sampleNanos(secondPrefix + index))))
                 .sorted()
                 .toArray()[10_000];
     }
 
     private double sampleNanos(String key) {
-        return (double) injector.planRequest(new DeleteRequest("b/", key), "", startNanos).getLatencyNanos(SMALL_PUT);
+        return (double) injector.planRequest(new DeleteRequest("b/", key), "", startNanos)
+                .getLatencyNanos(SMALL_PUT);
     }
 }

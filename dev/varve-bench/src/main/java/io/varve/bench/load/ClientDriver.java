@@ -5,17 +5,21 @@ import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.report.Report;
 import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
+import io.varve.client.NotFoundException;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -41,9 +45,21 @@ public final class ClientDriver implements Driver {
     /** Replacements that found no block to remove pass to later commits, which keeps their share. */
     private final Semaphore dueReplacements = new Semaphore(0);
 
-    ClientDriver(List<VarveClient> clients, LoadSpec spec) {
+    /** Tracked only for uncached reads. */
+    private final @Nullable Set<BlockKey> removedBlocks;
+
+    private final LossyTransport.Selection losses;
+
+    private record BlockKey(int databaseIndex, long blockId) {}
+
+    private ClientDriver(String endpoints, LoadSpec spec, Environment environment) {
         int count = spec.traffic().databaseCount();
-        this.clients = clients;
+        Traffic.Stress stress = spec.traffic().stress();
+        removedBlocks = stress.uncachedReadsPerSecond() > 0 ? ConcurrentHashMap.newKeySet() : null;
+        losses = new LossyTransport.Selection(stress.lostShare());
+        clients = Stream.generate(() -> connectClient(endpoints, environment, stress.lostShare() > 0 ? losses : null))
+                .limit(spec.clientsPerWorker())
+                .toList();
         databases = clients.stream()
                 .map(client -> IntStream.range(0, count)
                         .mapToObj(spec::getDatabaseName)
@@ -60,21 +76,21 @@ public final class ClientDriver implements Driver {
         // Each client has its own connections. With its own threads too, 10,000 would exceed a machine's process ids.
         Environment environment =
                 new SystemEnvironment("varve-client", 1, Runtime.getRuntime().availableProcessors());
-        Worker.runProcess((endpoints, spec) -> new ClientDriver(
-                Stream.generate(() -> connectClient(endpoints, environment))
-                        .limit(spec.clientsPerWorker())
-                        .toList(),
-                spec));
+        Worker.runProcess((endpoints, spec) -> new ClientDriver(endpoints, spec, environment));
     }
 
-    private static VarveClient connectClient(String endpoints, Environment environment) {
+    private static VarveClient connectClient(
+            String endpoints, Environment environment, LossyTransport.@Nullable Selection losses) {
         // The callbacks only write a log record, so they need no thread of their own.
-        VarveClient client = VarveClient.builder()
+        VarveClient.Builder builder = VarveClient.builder()
                 .endpoints(endpoints)
                 .credentials(Credentials.fromEnvironment())
                 .environment(environment)
-                .callbackExecutor(Runnable::run)
-                .build();
+                .callbackExecutor(Runnable::run);
+        if (losses != null) {
+            builder.transport(new LossyTransport(GrpcTransport.forClient(Credentials.fromEnvironment()), losses));
+        }
+        VarveClient client = builder.build();
         client.getClusterStatus();
         return client;
     }
@@ -94,7 +110,11 @@ public final class ClientDriver implements Driver {
         commit.setRemovedBlockId(takeBlockToRemove(commit));
         if (commit.getRemovedBlockId() != 0) {
             builder.removeBlock(LoadSpec.TABLE, commit.getRemovedBlockId());
+            if (removedBlocks != null) {
+                removedBlocks.add(new BlockKey(index, commit.getRemovedBlockId()));
+            }
         }
+        losses.sampleCommit(commit);
         return builder.commitAsync().handle((receipt, error) -> {
             if (error == null) {
                 commit.setReceipt(receipt.version(), receipt.firstBlockId());
@@ -111,13 +131,16 @@ public final class ClientDriver implements Driver {
     }
 
     @Override
-    public CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation lastCommit) {
+    public CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation commit) {
+        if (read.getKind() == Kind.UNCACHED_READ && commit != null) {
+            return readAtLatestVersion(commit);
+        }
         int index = read.getDatabaseIndex();
-        if (read.getKind() == Kind.BLOCK_READ && lastCommit != null) {
+        if (read.getKind() == Kind.BLOCK_READ && commit != null) {
             return selectDatabaseHandle(index)
-                    .getSnapshotAsync(lastCommit.getVersion())
-                    .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, lastCommit.getBlockId()))
-                    .thenApply(content -> lastCommit.hasContent(content) ? Result.SUCCEEDED : Result.INCORRECT);
+                    .getSnapshotAsync(commit.getVersion())
+                    .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, commit.getBlockId()))
+                    .thenApply(content -> commit.hasContent(content) ? Result.SUCCEEDED : Result.INCORRECT);
         }
         read.setKind(Kind.LATEST_VERSION_READ);
         long minVersion = knownVersions.get(index);
@@ -128,9 +151,29 @@ public final class ClientDriver implements Driver {
     }
 
     @Override
+    public boolean isBlockRemoved(LoggedOperation commit) {
+        return removedBlocks != null
+                && removedBlocks.contains(new BlockKey(commit.getDatabaseIndex(), commit.getBlockId()));
+    }
+
+    @Override
     public Report finishRun(OperationLog log) {
         clients.forEach(VarveClient::close);
         return new Report();
+    }
+
+    /** The block may be absent only if this worker has asked to remove it meanwhile. */
+    private CompletableFuture<Result> readAtLatestVersion(LoggedOperation commit) {
+        return selectDatabaseHandle(commit.getDatabaseIndex())
+                .getSnapshotAsync()
+                .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, commit.getBlockId()))
+                .handle((content, error) -> {
+                    if (error != null && !(Futures.unwrapCause(error) instanceof NotFoundException)) {
+                        throw new CompletionException(Futures.unwrapCause(error));
+                    }
+                    boolean isCorrect = error == null ? commit.hasContent(content) : isBlockRemoved(commit);
+                    return isCorrect ? Result.SUCCEEDED : Result.INCORRECT;
+                });
     }
 
     private Database selectDatabaseHandle(int databaseIndex) {

@@ -23,6 +23,11 @@ public final class DatabaseDistribution {
         return findQuantile(random.nextDouble());
     }
 
+    /** Returns the share of the requests that go to the database {@code index}. */
+    public double getShare(int index) {
+        return Math.pow(index + 1, -EXPONENT) / cumulativeWeights[cumulativeWeights.length - 1];
+    }
+
     /** The quiet databases are the least busy ones that together get at most a tenth of the requests. */
     public int getFirstQuietIndex() {
         return findQuantile(1 - QUIET_SHARE) + 1;

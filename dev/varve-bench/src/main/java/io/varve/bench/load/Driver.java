@@ -13,9 +13,15 @@ public interface Driver {
     /**
      * A failed future counts as a failed read.
      *
-     * @param lastCommit the newest commit to the same database that was acknowledged to this worker
+     * @param commit a commit that was acknowledged to this worker: a random one for an uncached read, and otherwise
+     *     the newest to the same database
      */
-    CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation lastCommit);
+    CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation commit);
+
+    /** Whether this worker has asked to remove the block of the acknowledged {@code commit}. */
+    default boolean isBlockRemoved(LoggedOperation commit) {
+        return false;
+    }
 
     /** Returns the least number of threads that should call {@link #sendCommit}. */
     default int getMinSenderCount() {

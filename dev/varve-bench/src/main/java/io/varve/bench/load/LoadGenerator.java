@@ -4,11 +4,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.client.RejectedException;
 import io.varve.protocol.runtime.Futures;
+import java.lang.invoke.VarHandle;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +25,7 @@ final class LoadGenerator {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_LOGGED_ERRORS = 10;
+    private static final int MAX_COMMIT_DRAWS = 32;
 
     private final OperationLog log;
     private final BlockGenerator blocks;
@@ -85,11 +88,29 @@ final class LoadGenerator {
         if (content != null) {
             return driver.sendCommit(operation, content);
         }
+        if (operation.getKind() == LoggedOperation.Kind.UNCACHED_READ) {
+            return driver.sendRead(operation, drawLiveCommit(operation.getIndex()));
+        }
         int lastIndex = lastCommits.get(operation.getDatabaseIndex()) - 1;
         return driver.sendRead(operation, lastIndex < 0 ? null : log.get(lastIndex));
     }
 
+    /** Returns null if no draw below {@code endIndex} finds a commit with a live block, as at the start of a run. */
+    private @Nullable LoggedOperation drawLiveCommit(int endIndex) {
+        for (int attempt = 0; attempt < MAX_COMMIT_DRAWS && endIndex > 0; attempt++) {
+            LoggedOperation candidate = log.get(ThreadLocalRandom.current().nextInt(endIndex));
+            boolean isAcknowledged = candidate.isAcknowledgedCommit();
+            VarHandle.acquireFence();
+            if (isAcknowledged && !driver.isBlockRemoved(candidate)) {
+                return candidate;
+            }
+        }
+        return null;
+    }
+
     private void recordResult(LoggedOperation operation, Result result, RunClock clock) {
+        // drawLiveCommit must not see the result before the receipt.
+        VarHandle.releaseFence();
         operation.setResult(result, clock.getMicros());
         if (operation.isAcknowledgedCommit()) {
             lastCommits.set(operation.getDatabaseIndex(), operation.getIndex() + 1);

@@ -14,7 +14,9 @@ public final class LoggedOperation {
     public enum Kind {
         COMMIT,
         LATEST_VERSION_READ,
-        BLOCK_READ
+        BLOCK_READ,
+        /** A read of a uniformly random block at the latest version. That block determines the database. */
+        UNCACHED_READ
     }
 
     public enum Result {
@@ -33,8 +35,8 @@ public final class LoggedOperation {
 
     private static final int RESULT = 0;
     private static final int KIND = 1;
-    private static final int IS_KEYED = 2;
-    private static final int IS_REPLACING = 3;
+    private static final int PLAN_FLAGS = 2;
+    private static final int HAS_LOST_MESSAGE = 3;
     private static final int DATABASE_INDEX = 4;
     private static final int NOMINAL_BYTES = 8;
     private static final int LATENESS = 12;
@@ -45,6 +47,9 @@ public final class LoggedOperation {
     private static final int REMOVED_BLOCK_ID = 48;
     private static final int VERSION = 56;
     private static final int BLOCK_ID = 64;
+
+    private static final int KEYED_FLAG = 1;
+    private static final int REPLACING_FLAG = 2;
 
     private final ByteBuffer buffer;
     private final int offset;
@@ -62,8 +67,16 @@ public final class LoggedOperation {
 
     void setCommitPlan(int nominalBytes, boolean isKeyed, boolean isReplacing) {
         buffer.putInt(offset + NOMINAL_BYTES, nominalBytes)
-                .put(offset + IS_KEYED, (byte) (isKeyed ? 1 : 0))
-                .put(offset + IS_REPLACING, (byte) (isReplacing ? 1 : 0));
+                .put(offset + PLAN_FLAGS, (byte) ((isKeyed ? KEYED_FLAG : 0) | (isReplacing ? REPLACING_FLAG : 0)));
+    }
+
+    void markMessageLost() {
+        buffer.put(offset + HAS_LOST_MESSAGE, (byte) 1);
+    }
+
+    /** Whether the benchmark dropped this commit's first attempt, or the reply to it. */
+    public boolean hasLostMessage() {
+        return buffer.get(offset + HAS_LOST_MESSAGE) != 0;
     }
 
     // The writer and the reader of a log are the same build.
@@ -123,11 +136,11 @@ public final class LoggedOperation {
     }
 
     boolean isKeyed() {
-        return buffer.get(offset + IS_KEYED) != 0;
+        return (buffer.get(offset + PLAN_FLAGS) & KEYED_FLAG) != 0;
     }
 
     boolean isReplacing() {
-        return buffer.get(offset + IS_REPLACING) != 0;
+        return (buffer.get(offset + PLAN_FLAGS) & REPLACING_FLAG) != 0;
     }
 
     public int getDatabaseIndex() {

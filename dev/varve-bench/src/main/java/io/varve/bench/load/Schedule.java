@@ -26,12 +26,15 @@ final class Schedule {
                 databaseIndex = findOwnedNeighbor(spec, workerIndex, databaseIndex, firstQuietIndex);
             }
             LoggedOperation operation = log.appendOperation();
-            if (random.nextDouble(1 + traffic.readsPerCommit()) < 1) {
+            double draw = random.nextDouble(traffic.getOperationsPerSecond() / traffic.commitsPerSecond());
+            if (draw < 1) {
                 operation.setSchedule(Kind.COMMIT, micros, databaseIndex);
                 operation.setCommitPlan(
                         traffic.blockSizes().sampleBytes(random),
                         random.nextDouble() < traffic.keyedShare(),
                         random.nextDouble() < traffic.replacingShare());
+            } else if (draw > 1 + traffic.readsPerCommit()) {
+                operation.setSchedule(Kind.UNCACHED_READ, micros, databaseIndex);
             } else {
                 Kind kind = random.nextBoolean() ? Kind.LATEST_VERSION_READ : Kind.BLOCK_READ;
                 operation.setSchedule(kind, micros, databaseIndex);

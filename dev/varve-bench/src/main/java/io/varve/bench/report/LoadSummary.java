@@ -3,7 +3,6 @@ package io.varve.bench.report;
 import io.varve.bench.load.DatabaseDistribution;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.LoggedOperation;
-import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.load.Window;
@@ -18,6 +17,8 @@ public final class LoadSummary {
     private final Latencies reads = new Latencies();
     private final Latencies latestVersionReads = new Latencies();
     private final Latencies blockReads = new Latencies();
+    private final Latencies uncachedReads = new Latencies();
+    private final Latencies lostMessageCommits = new Latencies();
     private final Latencies lateness = new Latencies();
     private long acknowledgedCount;
     private long acknowledgedNominalBytes;
@@ -64,8 +65,16 @@ public final class LoadSummary {
         }
         if (reads.getCount() > 0) {
             report.putAll(reads.toReport("read"))
+                    .put("read_max_ms", reads.getMillis(100))
                     .putAll(latestVersionReads.toReport("latest_version_read"))
                     .putAll(blockReads.toReport("block_read"));
+        }
+        if (uncachedReads.getCount() > 0) {
+            report.putAll(uncachedReads.toReport("uncached_read")).put("uncached_read_count", uncachedReads.getCount());
+        }
+        if (lostMessageCommits.getCount() > 0) {
+            report.putAll(lostMessageCommits.toReport("lost_message_commit"))
+                    .put("lost_message_commit_count", lostMessageCommits.getCount());
         }
         return report.put("acknowledged_count", acknowledgedCount)
                 .put("conflict_count", conflictCount)
@@ -92,12 +101,19 @@ public final class LoadSummary {
             if (operation.getDatabaseIndex() >= firstQuietIndex) {
                 quietCommits.recordOperation(operation);
             }
+            if (operation.hasLostMessage()) {
+                lostMessageCommits.recordOperation(operation);
+            }
             conflictCount += result == Result.CONFLICT ? 1 : 0;
             failedCount += result == Result.FAILED ? 1 : 0;
             uncertainCount += operation.isUncertain() ? 1 : 0;
         } else {
             reads.recordOperation(operation);
-            (operation.getKind() == Kind.BLOCK_READ ? blockReads : latestVersionReads).recordOperation(operation);
+            switch (operation.getKind()) {
+                case BLOCK_READ -> blockReads.recordOperation(operation);
+                case UNCACHED_READ -> uncachedReads.recordOperation(operation);
+                default -> latestVersionReads.recordOperation(operation);
+            }
             failedReadCount += result == Result.SUCCEEDED ? 0 : 1;
         }
     }

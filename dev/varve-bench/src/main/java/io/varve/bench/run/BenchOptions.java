@@ -191,6 +191,14 @@ public final class BenchOptions {
         }
     }
 
+    public void setWarmUp(Duration warmUp) {
+        this.warmUp = warmUp;
+    }
+
+    public void setNodeCount(int nodeCount) {
+        cluster.nodeCount = nodeCount;
+    }
+
     public int getNodeCount() {
         return cluster.nodeCount;
     }

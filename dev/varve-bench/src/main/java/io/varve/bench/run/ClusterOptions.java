@@ -110,6 +110,7 @@ final class ClusterOptions {
                                 scenario.createJvmOptions(name))
                         .flatMap(List::stream)
                         .toList())
+                .nodeLauncher(scenario::createNodeLauncher)
                 .nodeArguments(nodeArguments)
                 .secured(isSecured)
                 .durableStore(isStoreOnDisk)

@@ -27,6 +27,11 @@ public interface Scenario {
         return List.of();
     }
 
+    /** Returns the words that precede the command line of the node {@code nodeIndex}. */
+    default List<String> createNodeLauncher(int nodeIndex) {
+        return List.of();
+    }
+
     /** Runs before the load starts. {@code directory} holds the logs of the run's processes. */
     default void prepareRun(Deployment deployment, Path directory) throws IOException {}
 
