@@ -3,10 +3,10 @@ package io.varve.bench;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.load.Window;
-import io.varve.bench.report.LoadSummary;
 import io.varve.bench.report.Report;
-import io.varve.bench.report.TimeSeries;
 import io.varve.bench.run.Scenario;
+import io.varve.bench.summary.LoadSummary;
+import io.varve.bench.summary.TimeSeries;
 import java.util.List;
 
 /** Compares the start of a run without a warm-up with its end, when the processes are warm. */

@@ -9,7 +9,7 @@ import io.varve.bench.disturbance.EventSchedule;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.BenchOptions;
 import io.varve.bench.run.LoadRun;
-import io.varve.cluster.ProxyNetwork;
+import io.varve.localcluster.ProxyNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

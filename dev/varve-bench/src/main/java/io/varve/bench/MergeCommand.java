@@ -1,8 +1,8 @@
 package io.varve.bench;
 
-import io.varve.bench.report.Latencies;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.BenchOptions;
+import io.varve.bench.summary.Latencies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.varve.cluster;
+package io.varve.localcluster;
 
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;

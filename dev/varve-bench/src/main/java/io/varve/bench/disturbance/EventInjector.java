@@ -2,10 +2,10 @@ package io.varve.bench.disturbance;
 
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.Window;
-import io.varve.cluster.LocalCluster;
-import io.varve.cluster.ProxyNetwork;
-import io.varve.cluster.ServerProcess;
-import io.varve.cluster.TrafficShaper;
+import io.varve.localcluster.LocalCluster;
+import io.varve.localcluster.ProxyNetwork;
+import io.varve.localcluster.ServerProcess;
+import io.varve.localcluster.TrafficShaper;
 import io.varve.simulator.Fault;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;

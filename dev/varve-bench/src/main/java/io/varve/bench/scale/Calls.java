@@ -2,7 +2,7 @@ package io.varve.bench.scale;
 
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.Window;
-import io.varve.bench.report.Latencies;
+import io.varve.bench.summary.Latencies;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;

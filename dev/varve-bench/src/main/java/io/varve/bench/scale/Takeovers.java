@@ -2,8 +2,8 @@ package io.varve.bench.scale;
 
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.Window;
-import io.varve.bench.report.Latencies;
 import io.varve.bench.run.LoadRun;
+import io.varve.bench.summary.Latencies;
 import io.varve.localcluster.LocalCluster;
 import io.varve.localcluster.ServerProcess;
 import java.time.Instant;

@@ -44,7 +44,7 @@ public final class UpCommand extends Subcommand {
     @Option(
             names = "--store-profile",
             paramLabel = "PROFILE",
-            description = "The simulator's latency: s3, s3-wide, express or none. Default: s3.")
+            description = "The simulator's latency: s3, s3-wide, s3-rough, express or none. Default: s3.")
     private @Nullable String profileName;
 
     @Option(names = "--store", paramLabel = "URI", description = "Uses this object store and starts no simulator.")

@@ -1,4 +1,4 @@
-package io.varve.bench.report;
+package io.varve.bench.summary;
 
 import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.LoggedOperation.Result;

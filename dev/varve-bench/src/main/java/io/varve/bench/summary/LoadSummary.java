@@ -1,4 +1,4 @@
-package io.varve.bench.report;
+package io.varve.bench.summary;
 
 import io.varve.bench.load.DatabaseDistribution;
 import io.varve.bench.load.LoadSpec;
@@ -6,6 +6,7 @@ import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.load.Window;
+import io.varve.bench.report.Report;
 import java.util.List;
 
 /** The latencies and counts of the requests that were scheduled in the measured window. */

@@ -1,9 +1,10 @@
-package io.varve.bench.report;
+package io.varve.bench.summary;
 
 import static java.util.Objects.requireNonNull;
 
 import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.LoggedOperation.Result;
+import io.varve.bench.report.Report;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;

@@ -1,4 +1,4 @@
-package io.varve.bench.report;
+package io.varve.bench.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +12,7 @@ import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.load.Traffic;
 import io.varve.bench.load.Window;
+import io.varve.bench.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
