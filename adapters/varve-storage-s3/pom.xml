@@ -55,6 +55,10 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler-proxy</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.varve</groupId>
       <artifactId>varve-store-simulator</artifactId>
       <scope>test</scope>

@@ -8,10 +8,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
-public final class PartitionedObjectStore implements ObjectStore {
+public final class PartitionedObjectStore implements InspectableStore {
     /** An empty object in every partition, which the listings of this store omit. */
     private static final String MARKER_KEY = "partitioned";
 
@@ -150,6 +151,21 @@ public final class PartitionedObjectStore implements ObjectStore {
                     keys.forEach(key -> failures.put(key, "Partition " + index + " failed: " + failure.getMessage()));
                     return failures;
                 });
+    }
+
+    @Override
+    public CompletableFuture<List<StoreFinding>> inspectSettings() {
+        CompletableFuture<List<StoreFinding>> findings = CompletableFuture.completedFuture(List.of());
+        for (ObjectStore partition : partitions) {
+            if (partition instanceof InspectableStore inspectable) {
+                findings = findings.thenCombine(
+                        inspectable.inspectSettings(),
+                        (earlier, added) -> Stream.concat(earlier.stream(), added.stream())
+                                .distinct()
+                                .toList());
+            }
+        }
+        return findings;
     }
 
     @Override

@@ -1,35 +1,61 @@
 package io.varve.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
-/** The start-up check that a store enforces both write conditions. */
+/** The start-up check that a store enforces both write conditions, also in races, and permits listing and deleting. */
 public final class StoreProbe {
-    private static final int DELETE_ATTEMPTS = 3;
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int RACE_COUNT = 4;
+    private static final int WRITERS_PER_RACE = 4;
 
     private StoreProbe() {}
 
     /**
-     * Probes one random key under {@code keyPrefix} and deletes it, in five round trips. The future fails with {@link
+     * Probes a few random keys under {@code keyPrefix} and deletes them, in five round trips. The future fails with {@link
      * ConditionNotEnforcedException} if the store ignores a condition, and with {@link StorageException} if the probe
      * was inconclusive and may be retried.
      */
     public static CompletableFuture<Void> verifyConditions(
             ObjectStore store, String keyPrefix, RandomGenerator random) {
-        String key = keyPrefix + HexFormat.of().toHexDigits(random.nextLong());
-        CompletableFuture<Void> verdict = store.putIfAbsent(key, createBody(0)).thenCompose(created -> {
+        String baseKey = keyPrefix + HexFormat.of().toHexDigits(random.nextLong());
+        List<String> keys = new ArrayList<>(List.of(baseKey));
+        List<CompletableFuture<?>> steps = new ArrayList<>();
+        for (int index = 0; index < RACE_COUNT; index++) {
+            keys.add(baseKey + "-" + index);
+            steps.add(verifyRaces(store, baseKey + "-" + index));
+        }
+        steps.add(verifySequence(store, baseKey));
+        String directory = keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1);
+        steps.add(retryRequest(() -> store.list(directory, null), MAX_ATTEMPTS));
+        CompletableFuture<Void> deletion = awaitAll(steps)
+                .thenCompose(ignored ->
+                        retryRequest(() -> store.delete(keys).thenAccept(DeleteResult::checkConfirmed), MAX_ATTEMPTS));
+        steps.add(deletion);
+        // The first failure in this order is reported, so an inconclusive step never hides a violation.
+        CompletableFuture<Void> verdict = awaitAll(steps);
+        for (CompletableFuture<?> step : steps) {
+            verdict = verdict.thenCompose(ignored -> CompletableFuture.allOf(step));
+        }
+        return verdict;
+    }
+
+    private static CompletableFuture<Void> verifySequence(ObjectStore store, String key) {
+        return store.putIfAbsent(key, createBody(0)).thenCompose(created -> {
             String token = requireApplied("putIfAbsent", key, created);
             return store.compareAndSwap(key, token, createBody(1)).thenCompose(swapped -> {
                 requireApplied("compareAndSwap", key, swapped);
                 return verifyRefusals(store, key, token);
             });
         });
-        return verdict.handle((result, failure) -> key)
-                .thenCompose(probeKey -> deleteKey(store, probeKey, DELETE_ATTEMPTS))
-                .thenCompose(deleted -> verdict);
     }
 
     private static CompletableFuture<Void> verifyRefusals(ObjectStore store, String key, String staleToken) {
@@ -55,6 +81,39 @@ public final class StoreProbe {
         });
     }
 
+    /** Detects a store that tests a condition and then writes without a lock. It fails only on proof: two winners. */
+    private static CompletableFuture<Optional<String>> verifyRaces(ObjectStore store, String key) {
+        return raceWrites("putIfAbsent", key, writer -> store.putIfAbsent(key, createBody(writer)))
+                .thenCompose(token -> token.isEmpty()
+                        ? CompletableFuture.completedFuture(token)
+                        : raceWrites(
+                                "compareAndSwap",
+                                key,
+                                writer ->
+                                        store.compareAndSwap(key, token.get(), createBody(WRITERS_PER_RACE + writer))));
+    }
+
+    /** Returns the token of the winner, if its reply arrived. */
+    private static CompletableFuture<Optional<String>> raceWrites(
+            String operation, String key, IntFunction<CompletableFuture<WriteResult>> write) {
+        List<CompletableFuture<WriteResult>> writes =
+                IntStream.range(0, WRITERS_PER_RACE).mapToObj(write).toList();
+        return awaitAll(writes).thenApply(ignored -> {
+            List<String> tokens = new ArrayList<>();
+            for (CompletableFuture<WriteResult> result : writes) {
+                if (result.join() instanceof WriteResult.Applied applied) {
+                    tokens.add(applied.token());
+                }
+            }
+            if (tokens.size() > 1) {
+                throw new ConditionNotEnforcedException(
+                        "The store does not enforce %s: it applied %d of %d concurrent writes to the key %s"
+                                .formatted(operation, tokens.size(), WRITERS_PER_RACE, key));
+            }
+            return tokens.stream().findFirst();
+        });
+    }
+
     // A refusal is inconclusive too: a store may apply a write and still answer "condition failed".
     private static String requireApplied(String operation, String key, WriteResult result) {
         if (result instanceof WriteResult.Applied applied) {
@@ -64,16 +123,22 @@ public final class StoreProbe {
     }
 
     private static StorageException createInconclusiveError(String operation, String key, WriteResult result) {
-        return new StorageException("Store probe: " + operation + " of " + key + " returned " + result, null);
+        return result instanceof WriteResult.Unknown unknown
+                ? StorageException.wrapFailure("The store probe's " + operation, unknown.toException())
+                : new StorageException("The store probe's " + operation + " of " + key + " returned " + result, null);
     }
 
-    private static CompletableFuture<Boolean> deleteKey(ObjectStore store, String key, int attemptCount) {
-        return store.delete(List.of(key))
-                .handle((result, failure) ->
-                        failure == null && result.failures().isEmpty())
-                .thenCompose(deleted -> deleted || attemptCount == 1
-                        ? CompletableFuture.completedFuture(deleted)
-                        : deleteKey(store, key, attemptCount - 1));
+    private static <T> CompletableFuture<T> retryRequest(Supplier<CompletableFuture<T>> request, int attemptCount) {
+        CompletableFuture<T> result = request.get();
+        return attemptCount == 1
+                ? result
+                : result.exceptionallyCompose(failure -> retryRequest(request, attemptCount - 1));
+    }
+
+    /** Returns a future that succeeds when each of {@code futures} has succeeded or failed. */
+    private static CompletableFuture<Void> awaitAll(List<? extends CompletableFuture<?>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .exceptionally(failure -> null);
     }
 
     // Bodies differ because a token may be a content hash (R2).

@@ -20,15 +20,40 @@ public sealed interface WriteResult {
     /** The condition was false. The stored object may still be the caller's own, from another attempt. */
     record ConditionFailed() implements WriteResult {}
 
-    /** The write may have been applied, or may be applied at any later time. */
-    record Unknown(Reason reason, String message) implements WriteResult {}
+    /**
+     * The write may have been applied, or may be applied at any later time.
+     *
+     * @param httpStatus the status of the store's response, or 0 if there was none
+     */
+    record Unknown(Reason reason, String message, int httpStatus) implements WriteResult {
+        public Unknown(Reason reason, String message) {
+            this(reason, message, 0);
+        }
 
-    /** A hint for retry and hedging policies. No safety decision depends on it. */
+        public StorageException toException() {
+            return new StorageException(message, null, reason, httpStatus);
+        }
+    }
+
+    /** Why a request failed: a hint for retries, hedging and error reports. No safety decision depends on it. */
     enum Reason {
         /** Another operation on the key overlapped this one (S3 status 409). */
         CONFLICT,
         /** The store asked for a lower request rate (S3 status 503). */
         THROTTLED,
-        OTHER
+        OTHER,
+        /** The request will probably fail until an operator acts, as on a missing permission or a full disk. */
+        REFUSED;
+
+        /** Returns the usual meaning of an HTTP status that is not an answer. */
+        public static Reason fromHttpStatus(int status) {
+            return switch (status) {
+                case 408 -> OTHER;
+                case 409 -> CONFLICT;
+                case 429, 503 -> THROTTLED;
+                case 501, 507 -> REFUSED;
+                default -> status >= 300 && status < 500 ? REFUSED : OTHER;
+            };
+        }
     }
 }

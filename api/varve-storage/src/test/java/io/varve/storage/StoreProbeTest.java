@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,28 @@ class StoreProbeTest {
     }
 
     @Test
+    void rejectsAStoreWhoseConditionsFailOnlyInARace() {
+        Map.of("putIfAbsent", new BrokenStores.NonAtomicPut(), "compareAndSwap", new BrokenStores.NonAtomicSwap())
+                .forEach((operation, store) -> assertThatThrownBy(
+                                StoreProbe.verifyConditions(store, "probe/", new Random(1))::join)
+                        .hasCauseInstanceOf(ConditionNotEnforcedException.class)
+                        .hasMessageContainingAll(operation, "concurrent"));
+    }
+
+    @Test
+    void failsWithoutPermissionToDelete() {
+        ObjectStore store = new ForwardingObjectStore() {
+            @Override
+            public CompletableFuture<DeleteResult> delete(List<String> keys) {
+                return CompletableFuture.completedFuture(new DeleteResult(Map.of(keys.get(0), "AccessDenied")));
+            }
+        };
+        assertThatThrownBy(StoreProbe.verifyConditions(store, "probe/", new Random(1))::join)
+                .hasCauseInstanceOf(StorageException.class)
+                .hasMessageContainingAll("Deletion", "AccessDenied");
+    }
+
+    @Test
     void treatsTheRefusalOfAnAppliedWriteAsTransient() {
         assertThatThrownBy(runProbe(new BrokenStores.RetriesAppliedWrite())::join)
                 .hasCauseInstanceOf(StorageException.class);
@@ -49,16 +73,17 @@ class StoreProbeTest {
 
             @Override
             public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-                return memory.putIfAbsent(key, bytes).thenApply(this::dropReply);
+                return memory.putIfAbsent(key, bytes).thenApply(result -> dropReply(key, result));
             }
 
             @Override
             public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-                return memory.compareAndSwap(key, token, bytes).thenApply(this::dropReply);
+                return memory.compareAndSwap(key, token, bytes).thenApply(result -> dropReply(key, result));
             }
 
-            private WriteResult dropReply(WriteResult result) {
-                return writeCount++ == lostWriteIndex
+            private WriteResult dropReply(String key, WriteResult result) {
+                boolean isRaceKey = key.contains("-");
+                return !isRaceKey && writeCount++ == lostWriteIndex
                         ? new WriteResult.Unknown(WriteResult.Reason.OTHER, "timeout")
                         : result;
             }

@@ -3,6 +3,7 @@ package io.varve.storage.s3;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
@@ -27,18 +28,20 @@ record BucketEndpoint(URI url, String region) {
     }
 
     private static BucketEndpoint resolveAmazonEndpoint(S3Location location) {
-        if (location.bucket().endsWith("--x-s3")) {
-            throw new IllegalArgumentException("Bucket '" + location.bucket()
-                    + "' is an S3 Express directory bucket, whose session authentication is not supported");
-        }
         String region = location.region() == null ? findDefaultRegion() : location.region();
-        URI url = S3EndpointProvider.defaultProvider()
-                .resolveEndpoint(
-                        parameters -> parameters.bucket(location.bucket()).region(Region.of(region)))
-                .join()
-                .endpointUrl()
-                .toUri();
-        return new BucketEndpoint(url, region);
+        try {
+            URI url = S3EndpointProvider.defaultProvider()
+                    .resolveEndpoint(
+                            parameters -> parameters.bucket(location.bucket()).region(Region.of(region)))
+                    .join()
+                    .endpointUrl()
+                    .toUri();
+            return new BucketEndpoint(url, region);
+        } catch (CompletionException e) {
+            throw new IllegalArgumentException(
+                    "No S3 endpoint for bucket '" + location.bucket() + "' in region " + region + ": " + e.getMessage(),
+                    e);
+        }
     }
 
     private static String findDefaultRegion() {

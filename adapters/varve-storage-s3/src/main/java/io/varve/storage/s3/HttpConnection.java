@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** One connection, with at most one request in flight. Any failure closes it, so no reply can reach a later request. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_BODY_BYTES = 1 << 30;
-    // Amazon S3 closes a connection after about 20 idle seconds, and a request that races with the close fails.
-    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+    // Amazon S3 closes a connection after about 6 idle seconds, and a request that races with the close fails.
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(4);
     // MinIO closes a connection just after status 412, without a "Connection: close" header.
     private static final long REUSE_DELAY_AFTER_412_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 

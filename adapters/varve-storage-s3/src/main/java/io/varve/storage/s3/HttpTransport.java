@@ -19,6 +19,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -54,6 +55,7 @@ final class HttpTransport implements AutoCloseable {
     private final int port;
     private final Duration requestTimeout;
     private final @Nullable SslContext sslContext;
+    private final @Nullable HttpProxy proxy;
     private final EventLoopGroup eventLoops;
     private final ExecutorService workers =
             Executors.newFixedThreadPool(MAX_EVENT_LOOPS, new DefaultThreadFactory("varve-s3-worker", true));
@@ -66,6 +68,7 @@ final class HttpTransport implements AutoCloseable {
         this.port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
         this.requestTimeout = requestTimeout;
         this.sslContext = secure ? createSslContext() : null;
+        this.proxy = HttpProxy.findProxy(url);
         this.eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()),
                 new DefaultThreadFactory("varve-s3", true),
@@ -187,7 +190,7 @@ final class HttpTransport implements AutoCloseable {
 
         private InetAddress[] resolveAddresses() {
             try {
-                return InetAddress.getAllByName(url.getHost());
+                return InetAddress.getAllByName(proxy == null ? url.getHost() : proxy.getHost());
             } catch (UnknownHostException e) {
                 throw new UncheckedIOException(e);
             }
@@ -196,9 +199,11 @@ final class HttpTransport implements AutoCloseable {
         // Amazon S3 spreads load over its addresses. Only the preferred family is used: the other may have no route.
         private void openConnection(InetAddress[] addresses, HttpExchange exchange) {
             List<InetAddress> candidates = Arrays.stream(addresses)
-                    .filter(address -> address.getClass() == addresses[0].getClass())
+                    .filter(candidate -> candidate.getClass() == addresses[0].getClass())
                     .toList();
+            InetAddress address = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
             ChannelFuture connecting = new Bootstrap()
+                    .disableResolver()
                     .group(eventLoop)
                     .channel(NioSocketChannel.class)
                     .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
@@ -206,6 +211,9 @@ final class HttpTransport implements AutoCloseable {
                     .handler(new ChannelInitializer<Channel>() {
                         @Override
                         protected void initChannel(Channel channel) {
+                            if (proxy != null) {
+                                channel.pipeline().addLast(proxy.newHandler(address));
+                            }
                             if (sslContext != null) {
                                 channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), url.getHost(), port));
                             }
@@ -216,7 +224,10 @@ final class HttpTransport implements AutoCloseable {
                                             new HttpConnection(channel, idleConnections));
                         }
                     })
-                    .connect(candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())), port);
+                    .connect(
+                            proxy == null
+                                    ? new InetSocketAddress(address, port)
+                                    : InetSocketAddress.createUnresolved(url.getHost(), port));
             connecting.addListener(connected -> {
                 if (connected.isSuccess()) {
                     connecting.channel().pipeline().get(HttpConnection.class).sendRequest(exchange);

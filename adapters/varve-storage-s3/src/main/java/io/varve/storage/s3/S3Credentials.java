@@ -1,5 +1,14 @@
 package io.varve.storage.s3;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.varve.storage.StorageException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -7,7 +16,6 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.profiles.Profile;
@@ -17,11 +25,52 @@ import software.amazon.awssdk.profiles.ProfileProperty;
 
 /** Finds the credentials of this process. */
 final class S3Credentials {
+    /** The SDK's providers cache and renew credentials themselves, so polling them is cheap. */
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_LIFETIME = Duration.ofDays(1);
+
     private S3Credentials() {}
 
-    /** Returns a provider that has already resolved credentials once, so that a missing configuration fails at once. */
-    static AwsCredentialsProvider findProvider(S3Location location) {
-        return location.endpoints().isEmpty() ? findDefaultProvider() : findStaticProvider(location);
+    /** Resolves credentials once, so that a missing configuration fails at once. */
+    static CredentialCache findCredentials(S3Location location) {
+        return location.usesCredentialChain()
+                ? pollProvider(findDefaultProvider())
+                : cacheKeys(findStaticKeys(location));
+    }
+
+    static CredentialCache cacheKeys(AwsCredentials keys) {
+        return new CredentialCache(
+                () -> CompletableFuture.completedFuture(new CredentialCache.Lease(keys, MAX_LIFETIME, MAX_LIFETIME)),
+                System::nanoTime);
+    }
+
+    /** A provider may block on STS, a metadata service or a child process, so it is never called on an event loop. */
+    static CredentialCache pollProvider(AwsCredentialsProvider provider) {
+        Executor executor = new ThreadPoolExecutor(
+                0,
+                1,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("varve-s3-credentials", true));
+        return new CredentialCache(
+                () -> CompletableFuture.supplyAsync(() -> createLease(provider.resolveCredentials()), executor)
+                        .orTimeout(LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionally(failure -> {
+                            throw StorageException.wrapFailure("The credential lookup", failure);
+                        }),
+                System::nanoTime);
+    }
+
+    private static CredentialCache.Lease createLease(AwsCredentials credentials) {
+        Duration lifetime = credentials
+                .expirationTime()
+                .map(expiry -> Duration.between(Instant.now(), expiry))
+                .filter(remaining -> remaining.compareTo(MAX_LIFETIME) < 0)
+                .orElse(MAX_LIFETIME);
+        return new CredentialCache.Lease(credentials, POLL_INTERVAL, lifetime);
     }
 
     private static AwsCredentialsProvider findDefaultProvider() {
@@ -33,17 +82,18 @@ final class S3Credentials {
         }
     }
 
-    private static AwsCredentialsProvider findStaticProvider(S3Location location) {
+    private static AwsCredentials findStaticKeys(S3Location location) {
         try (AwsCredentialsProviderChain chain = AwsCredentialsProviderChain.of(
                 SystemPropertyCredentialsProvider.create(),
                 EnvironmentVariableCredentialsProvider.create(),
                 (AwsCredentialsProvider) S3Credentials::readProfileKeys)) {
-            return StaticCredentialsProvider.create(chain.resolveCredentials());
+            return chain.resolveCredentials();
         } catch (SdkClientException e) {
             throw new IllegalArgumentException(
-                    "No credentials for the S3 endpoint " + location.endpoints().get(0)
+                    "No credentials for the S3 endpoint of bucket " + location.bucket()
                             + ": set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, the system properties aws.accessKeyId"
-                            + " and aws.secretAccessKey, or static keys in the AWS profile",
+                            + " and aws.secretAccessKey, or static keys in the AWS profile. To use a role, add"
+                            + " credentials=chain to the store URI",
                     e);
         }
     }
@@ -61,7 +111,7 @@ final class S3Credentials {
                 .orElseGet(() -> AwsBasicCredentials.create(accessKeyId, secretAccessKey));
     }
 
-    /** One chain for the process. It refreshes in the background, because requests are signed on event loops. */
+    /** One chain for the process. */
     private static final class DefaultChain {
         static final AwsCredentialsProvider PROVIDER = DefaultCredentialsProvider.builder()
                 .asyncCredentialUpdateEnabled(true)

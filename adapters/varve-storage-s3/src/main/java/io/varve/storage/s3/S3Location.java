@@ -1,6 +1,7 @@
 package io.varve.storage.s3;
 
 import io.varve.storage.StoreKeys;
+import io.varve.storage.StoreUris;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
@@ -13,12 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix empty, or ends in {@code /}
  * @param endpoints one URL for each partition; empty for Amazon S3
+ * @param usesCredentialChain whether credentials come from the SDK's default chain, which may query a metadata service
+ * @param encryptionHeaders the headers that request server-side encryption; empty for the bucket's default
  */
 record S3Location(
         String bucket,
         String prefix,
         List<URI> endpoints,
-        @Nullable String region) {
+        @Nullable String region,
+        boolean usesCredentialChain,
+        Map<String, String> encryptionHeaders) {
+    private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
+
     static S3Location parseUri(URI uri) {
         String bucket = uri.getAuthority();
         if (bucket != null && bucket.contains("@")) {
@@ -32,29 +39,45 @@ record S3Location(
         String path = uri.getPath();
         String prefix = (path.endsWith("/") ? path : path + "/").substring(1);
         StoreKeys.checkPrefix(prefix);
-        Map<String, String> parameters = parseParameters(uri.getQuery());
+        Map<String, String> parameters =
+                StoreUris.parseParameters(uri, List.of("endpoint", "region", "credentials", "sse", "kms-key-id"));
         String region = parameters.get("region");
         if (region != null && !region.matches("[A-Za-z0-9-]+")) {
             throw new IllegalArgumentException("S3 region '" + region + "' must consist of [A-Za-z0-9-]");
         }
         String endpoints = parameters.get("endpoint");
-        return new S3Location(bucket, prefix, endpoints == null ? List.of() : parseEndpoints(endpoints), region);
+        return new S3Location(
+                bucket,
+                prefix,
+                endpoints == null ? List.of() : parseEndpoints(endpoints),
+                region,
+                StoreUris.usesCredentialChain(parameters),
+                parseEncryption(parameters.get("sse"), parameters.get("kms-key-id")));
     }
 
-    private static Map<String, String> parseParameters(@Nullable String query) {
-        Map<String, String> parameters = new TreeMap<>();
-        for (String parameter : query == null ? new String[0] : query.split("&", -1)) {
-            String[] fields = parameter.split("=", 2);
-            if (!fields[0].equals("endpoint") && !fields[0].equals("region")) {
-                throw new IllegalArgumentException(
-                        "S3 store URI parameter '" + fields[0] + "' is not one of [endpoint, region]");
-            }
-            if (fields.length != 2 || parameters.put(fields[0], fields[1]) != null) {
-                throw new IllegalArgumentException(
-                        "S3 store URI parameter '" + fields[0] + "' needs exactly one value");
-            }
+    /** Returns whether this is an S3 Express directory bucket, for which S3 reserves the suffix. */
+    boolean isDirectoryBucket() {
+        return bucket.endsWith("--x-s3");
+    }
+
+    private static Map<String, String> parseEncryption(@Nullable String requestedAlgorithm, @Nullable String keyId) {
+        if (requestedAlgorithm == null && keyId == null) {
+            return Map.of();
         }
-        return parameters;
+        String algorithm = requestedAlgorithm == null ? "aws:kms" : requestedAlgorithm;
+        StoreUris.checkChoice("sse", algorithm, keyId == null ? List.of("AES256", "aws:kms") : List.of("aws:kms"));
+        Map<String, String> headers = new TreeMap<>(Map.of(ENCRYPTION_HEADER, algorithm));
+        if (algorithm.equals("aws:kms")) {
+            // Without a Bucket Key, every read and write would call KMS.
+            headers.put(ENCRYPTION_HEADER + "-bucket-key-enabled", "true");
+        }
+        if (keyId != null) {
+            if (!keyId.matches("[A-Za-z0-9:/_-]+")) {
+                throw new IllegalArgumentException("kms-key-id '" + keyId + "' must be a key id, an alias or an ARN");
+            }
+            headers.put(ENCRYPTION_HEADER + "-aws-kms-key-id", keyId);
+        }
+        return headers;
     }
 
     private static List<URI> parseEndpoints(String value) {

@@ -2,9 +2,10 @@ package io.varve.storage.s3;
 
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
+import io.varve.storage.InspectableStore;
 import io.varve.storage.ListPage;
-import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
+import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
@@ -13,21 +14,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 adapter for one endpoint. It sends each request once; retries are the caller's (R1). */
-final class S3ObjectStore implements ObjectStore {
+final class S3ObjectStore implements InspectableStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    private final String storePrefix;
-    private final S3Requests requests;
-    private final HttpTransport transport;
+    private final S3Location location;
+    private final BucketClient client;
 
-    S3ObjectStore(String storePrefix, S3Requests requests, HttpTransport transport) {
-        this.storePrefix = storePrefix;
-        this.requests = requests;
-        this.transport = transport;
+    S3ObjectStore(S3Location location, BucketClient client) {
+        this.location = location;
+        this.client = client;
     }
 
     @Override
@@ -39,8 +37,7 @@ final class S3ObjectStore implements ObjectStore {
 
     // Status 416 carries no token, so ask for the last byte instead. If there is none, the object is empty.
     private CompletableFuture<HttpReply> fetchRange(String key, ByteRange range) {
-        return transport
-                .sendRequest(() -> requests.createGet(storePrefix + key, range))
+        return client.sendRequest(requests -> requests.createGet(key, range))
                 .thenCompose(response -> response.status() != RANGE_NOT_SATISFIABLE || range instanceof ByteRange.All
                         ? CompletableFuture.completedFuture(response)
                         : fetchRange(
@@ -60,11 +57,10 @@ final class S3ObjectStore implements ObjectStore {
     private CompletableFuture<WriteResult> putObject(
             String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
         StoreKeys.checkKey(key);
-        return transport
-                .sendRequest(() -> requests.createPut(storePrefix + key, conditionHeader, conditionValue, bytes))
-                .thenApply(response -> S3Responses.parsePut(response, key))
-                .exceptionally(failure ->
-                        new WriteResult.Unknown(WriteResult.Reason.OTHER, formatFailure("write", key, failure)));
+        return client.sendRequest(requests -> requests.createPut(key, conditionHeader, conditionValue, bytes))
+                .thenApply(S3Responses::parsePut)
+                .exceptionally(failure -> StorageException.wrapFailure("S3 write of " + key, failure)
+                        .toWriteResult());
     }
 
     @Override
@@ -73,11 +69,10 @@ final class S3ObjectStore implements ObjectStore {
         return describeFailure(
                 "list",
                 prefix,
-                transport
-                        .sendRequest(() -> requests.createList(storePrefix + prefix, continuation))
+                client.sendRequest(requests -> requests.createList(prefix, continuation))
                         .thenApplyAsync(
-                                response -> S3Responses.parseList(response, storePrefix),
-                                transport.getWorkerExecutor()));
+                                response -> S3Responses.parseList(response, location.prefix()),
+                                client.getWorkerExecutor()));
     }
 
     @Override
@@ -90,26 +85,24 @@ final class S3ObjectStore implements ObjectStore {
         return describeFailure(
                 "delete",
                 copy.size() + " keys starting with " + copy.get(0),
-                transport
-                        .sendRequest(() -> requests.createDelete(storePrefix, copy))
-                        .thenApply(response -> S3Responses.parseDelete(response, storePrefix)));
+                client.sendRequest(requests -> requests.createDelete(copy))
+                        .thenApply(response -> S3Responses.parseDelete(response, location.prefix())));
     }
 
     private static <T> CompletableFuture<T> describeFailure(
             String operation, String subject, CompletableFuture<T> result) {
         return result.exceptionally(failure -> {
-            throw new StorageException(formatFailure(operation, subject, failure), failure.getCause());
+            throw StorageException.wrapFailure("S3 " + operation + " of " + subject, failure);
         });
     }
 
-    private static String formatFailure(String operation, String subject, Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        return "S3 " + operation + " of " + subject + " failed: "
-                + (cause instanceof StorageException ? cause.getMessage() : cause);
+    @Override
+    public CompletableFuture<List<StoreFinding>> inspectSettings() {
+        return new BucketSettings(location, client).inspectSettings();
     }
 
     @Override
     public void close() {
-        transport.close();
+        client.close();
     }
 }

@@ -7,8 +7,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
 /** Opens {@code s3://bucket/optional/prefix?endpoint=http://host:port,...&region=...}. */
 public final class S3ObjectStoreProvider implements ObjectStoreProvider {
@@ -23,7 +21,7 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
     @Override
     public ObjectStore open(URI uri) {
         S3Location location = S3Location.parseUri(uri);
-        return open(location, S3Credentials.findProvider(location), REQUEST_TIMEOUT);
+        return open(location, S3Credentials.findCredentials(location), REQUEST_TIMEOUT);
     }
 
     /** Opens the store with static credentials. */
@@ -35,16 +33,14 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
     public static ObjectStore open(URI uri, String accessKeyId, String secretAccessKey, Duration requestTimeout) {
         return open(
                 S3Location.parseUri(uri),
-                StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretAccessKey)),
+                S3Credentials.cacheKeys(AwsBasicCredentials.create(accessKeyId, secretAccessKey)),
                 requestTimeout);
     }
 
-    private static ObjectStore open(S3Location location, AwsCredentialsProvider credentials, Duration requestTimeout) {
+    private static ObjectStore open(S3Location location, CredentialCache credentials, Duration requestTimeout) {
         List<S3ObjectStore> partitions = BucketEndpoint.resolveEndpoints(location).stream()
-                .map(endpoint -> new S3ObjectStore(
-                        location.prefix(),
-                        new S3Requests(endpoint, credentials),
-                        new HttpTransport(endpoint.url(), requestTimeout)))
+                .map(endpoint ->
+                        new S3ObjectStore(location, new BucketClient(location, endpoint, credentials, requestTimeout)))
                 .toList();
         return partitions.size() == 1 ? partitions.get(0) : new PartitionedObjectStore(partitions);
     }

@@ -1,12 +1,5 @@
 package io.varve.storage.s3;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import io.varve.storage.ByteRange;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -14,99 +7,99 @@ import java.util.Base64;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/** Builds signed S3 requests. Keys have passed {@link io.varve.storage.StoreKeys} and need no escaping. */
+/** Builds S3 requests. Keys are relative to the store's prefix, have passed {@link io.varve.storage.StoreKeys} and need no escaping. */
 final class S3Requests {
-    private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-    private final BucketEndpoint endpoint;
-    private final AwsCredentialsProvider credentials;
+    private static final ByteBuffer EMPTY_BODY = ByteBuffer.allocate(0);
 
-    S3Requests(BucketEndpoint endpoint, AwsCredentialsProvider credentials) {
-        this.endpoint = endpoint;
-        this.credentials = credentials;
+    /** A request for the object {@code key}, or for the bucket if {@code key} is empty. */
+    record Unsigned(SdkHttpRequest.Builder head, String key, ByteBuffer body) {}
+
+    private final S3Location location;
+
+    S3Requests(S3Location location) {
+        this.location = location;
     }
 
-    FullHttpRequest createGet(String key, ByteRange range) {
-        SdkHttpRequest.Builder request = startRequest(SdkHttpMethod.GET, key);
+    Unsigned createGet(String key, ByteRange range) {
+        SdkHttpRequest.Builder head = SdkHttpRequest.builder().method(SdkHttpMethod.GET);
         if (range instanceof ByteRange.Slice slice) {
             long lastOffset = slice.offset() + Math.min(slice.length() - 1L, Long.MAX_VALUE - slice.offset());
-            request.putHeader("Range", "bytes=" + slice.offset() + "-" + lastOffset);
+            head.putHeader("Range", "bytes=" + slice.offset() + "-" + lastOffset);
         } else if (range instanceof ByteRange.Suffix suffix) {
-            request.putHeader("Range", "bytes=-" + suffix.length());
+            head.putHeader("Range", "bytes=-" + suffix.length());
         }
-        return signRequest(request, Unpooled.EMPTY_BUFFER);
+        return new Unsigned(head, location.prefix() + key, EMPTY_BODY);
+    }
+
+    Unsigned createPut(String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
+        SdkHttpRequest.Builder head =
+                SdkHttpRequest.builder().method(SdkHttpMethod.PUT).putHeader(conditionHeader, conditionValue);
+        addChecksum(head, bytes);
+        // In a directory bucket, a write inherits the encryption of its session.
+        if (!location.isDirectoryBucket()) {
+            location.encryptionHeaders().forEach(head::putHeader);
+        }
+        return new Unsigned(head, location.prefix() + key, bytes);
+    }
+
+    Unsigned createList(String prefix, @Nullable String continuation) {
+        SdkHttpRequest.Builder head =
+                SdkHttpRequest.builder().method(SdkHttpMethod.GET).putRawQueryParameter("list-type", "2");
+        // A directory bucket accepts only a prefix that ends in "/".
+        if (!(location.prefix() + prefix).isEmpty()) {
+            head.putRawQueryParameter("prefix", location.prefix() + prefix);
+        }
+        if (continuation != null) {
+            head.putRawQueryParameter("continuation-token", continuation);
+        }
+        return new Unsigned(head, "", EMPTY_BODY);
+    }
+
+    Unsigned createDelete(List<String> keys) {
+        StringBuilder xml = new StringBuilder("<Delete xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">");
+        keys.forEach(key -> xml.append("<Object><Key>")
+                .append(location.prefix())
+                .append(key)
+                .append("</Key></Object>"));
+        byte[] body = xml.append("<Quiet>true</Quiet></Delete>").toString().getBytes(StandardCharsets.UTF_8);
+        SdkHttpRequest.Builder head = SdkHttpRequest.builder()
+                .method(SdkHttpMethod.POST)
+                .putRawQueryParameter("delete", "")
+                .putHeader("Content-Type", "application/xml");
+        // Some S3-compatible servers accept only MD5 here, and directory buckets have no MD5 checksums.
+        if (location.isDirectoryBucket()) {
+            addChecksum(head, ByteBuffer.wrap(body));
+        } else {
+            head.putHeader("Content-MD5", Md5Utils.md5AsBase64(body));
+        }
+        return new Unsigned(head, "", ByteBuffer.wrap(body));
+    }
+
+    /** Without a session mode, S3 grants the widest that the caller may have, so read-only credentials work too. */
+    Unsigned createSession() {
+        Unsigned request = createBucketGet("session");
+        location.encryptionHeaders().forEach(request.head()::putHeader);
+        return request;
+    }
+
+    Unsigned createBucketGet(String subresource) {
+        return new Unsigned(
+                SdkHttpRequest.builder().method(SdkHttpMethod.GET).putRawQueryParameter(subresource, ""),
+                "",
+                EMPTY_BODY);
     }
 
     /** The signature covers the body's CRC32C, which the store verifies and which costs far less than SHA-256. */
-    FullHttpRequest createPut(String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
+    private static void addChecksum(SdkHttpRequest.Builder head, ByteBuffer body) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes.duplicate());
-        byte[] checksumBytes = ByteBuffer.allocate(Integer.BYTES)
+        checksum.update(body.duplicate());
+        byte[] bytes = ByteBuffer.allocate(Integer.BYTES)
                 .putInt((int) checksum.getValue())
                 .array();
-        return signRequest(
-                startRequest(SdkHttpMethod.PUT, key)
-                        .putHeader(conditionHeader, conditionValue)
-                        .putHeader("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(checksumBytes)),
-                Unpooled.wrappedBuffer(bytes));
-    }
-
-    FullHttpRequest createList(String prefix, @Nullable String continuation) {
-        SdkHttpRequest.Builder request = startRequest(SdkHttpMethod.GET, "")
-                .putRawQueryParameter("list-type", "2")
-                .putRawQueryParameter("prefix", prefix);
-        if (continuation != null) {
-            request.putRawQueryParameter("continuation-token", continuation);
-        }
-        return signRequest(request, Unpooled.EMPTY_BUFFER);
-    }
-
-    FullHttpRequest createDelete(String prefix, List<String> keys) {
-        StringBuilder xml = new StringBuilder("<Delete xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">");
-        keys.forEach(
-                key -> xml.append("<Object><Key>").append(prefix).append(key).append("</Key></Object>"));
-        byte[] body = xml.append("<Quiet>true</Quiet></Delete>").toString().getBytes(StandardCharsets.UTF_8);
-        return signRequest(
-                startRequest(SdkHttpMethod.POST, "")
-                        .putRawQueryParameter("delete", "")
-                        .putHeader("Content-Type", "application/xml")
-                        .putHeader("Content-MD5", Md5Utils.md5AsBase64(body)),
-                Unpooled.wrappedBuffer(body));
-    }
-
-    /** Starts a request for {@code key}, or for the bucket if {@code key} is empty. */
-    private SdkHttpRequest.Builder startRequest(SdkHttpMethod method, String key) {
-        String bucketPath = endpoint.url().getRawPath();
-        return SdkHttpRequest.builder()
-                .method(method)
-                .protocol(endpoint.url().getScheme())
-                .host(endpoint.url().getHost())
-                .port(endpoint.url().getPort())
-                .encodedPath(key.isEmpty() && !bucketPath.isEmpty() ? bucketPath : bucketPath + "/" + key);
-    }
-
-    private FullHttpRequest signRequest(SdkHttpRequest.Builder unsigned, ByteBuf body) {
-        SdkHttpRequest signed = signer.sign(signing -> signing.identity(credentials.resolveCredentials())
-                        .request(unsigned.build())
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                        .putProperty(AwsV4HttpSigner.REGION_NAME, endpoint.region())
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
-                .request();
-        String target = signed.encodedPath()
-                + signed.encodedQueryParameters().map(query -> "?" + query).orElse("");
-        FullHttpRequest request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1, HttpMethod.valueOf(signed.method().name()), target, body);
-        signed.forEachHeader((name, values) -> request.headers().add(name, values));
-        if (signed.method() != SdkHttpMethod.GET) {
-            request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
-        }
-        return request;
+        head.putHeader("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(bytes));
     }
 }

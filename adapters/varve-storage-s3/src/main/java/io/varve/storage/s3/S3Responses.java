@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
@@ -32,22 +34,20 @@ final class S3Responses {
     // An error body is not always XML: a proxy may have written it.
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>([^<]*)</Code>");
     private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)</Message>");
+    // AWS Support asks for the first two. The last shows a wrong region in the store URI.
+    private static final List<String> DIAGNOSTIC_HEADERS =
+            List.of("x-amz-request-id", "x-amz-id-2", "x-amz-bucket-region");
 
     private S3Responses() {}
 
-    static WriteResult parsePut(HttpReply response, String key) {
+    static WriteResult parsePut(HttpReply response) {
         if (response.status() == 200) {
             return new WriteResult.Applied(getToken(response), findDateMillis(response));
         }
         if (response.status() == 412 || isKeyAbsent(response)) {
             return new WriteResult.ConditionFailed();
         }
-        WriteResult.Reason reason = switch (response.status()) {
-            case 409 -> WriteResult.Reason.CONFLICT;
-            case 429, 503 -> WriteResult.Reason.THROTTLED;
-            default -> WriteResult.Reason.OTHER;
-        };
-        return new WriteResult.Unknown(reason, "S3 write of " + key + " failed: " + describeError(response));
+        throw createStatusError(response);
     }
 
     /** Extracts {@code range} from a response that may hold a different part of the object. */
@@ -102,16 +102,30 @@ final class S3Responses {
         Map<String, String> failures = new TreeMap<>();
         for (XmlElement error : parseXml(response, "DeleteResult").getElementsByName("Error")) {
             String code = getText(error, "Code");
+            if (code.equals("SlowDown")) {
+                throw new StorageException(
+                        code + describeRequest(response), null, WriteResult.Reason.THROTTLED, response.status());
+            }
             if (!code.equals("NoSuchKey")) {
-                failures.put(getText(error, "Key").substring(storePrefix.length()), code);
+                failures.put(getText(error, "Key").substring(storePrefix.length()), code + describeRequest(response));
             }
         }
         return new DeleteResult(failures);
     }
 
+    static AwsSessionCredentials parseSession(HttpReply response) {
+        // Editions of the API reference differ on the name of the root element.
+        XmlElement credentials =
+                getChild(parseXml(response, "CreateSessionResult", "CreateSessionOutput"), "Credentials");
+        return AwsSessionCredentials.create(
+                getText(credentials, "AccessKeyId"),
+                getText(credentials, "SecretAccessKey"),
+                getText(credentials, "SessionToken"));
+    }
+
     // NoSuchBucket has status 404 too, and must not look like the end of a log.
     private static boolean isKeyAbsent(HttpReply response) {
-        return response.status() == 404 && findErrorField(response, ERROR_CODE).equals("NoSuchKey");
+        return response.status() == 404 && findErrorCode(response).equals("NoSuchKey");
     }
 
     private static String getToken(HttpReply response) {
@@ -131,32 +145,53 @@ final class S3Responses {
 
     private static void checkStatus(HttpReply response) {
         if (response.status() != 200) {
-            throw new StorageException(describeError(response), null);
+            throw createStatusError(response);
         }
     }
 
     // S3 can send an Error document with status 200.
-    private static XmlElement parseXml(HttpReply response, String rootName) {
+    static XmlElement parseXml(HttpReply response, String... rootNames) {
         checkStatus(response);
         XmlElement root =
                 XmlDomParser.parse(new ByteBufInputStream(response.body().duplicate()));
-        if (!rootName.equals(root.elementName())) {
+        if (!List.of(rootNames).contains(root.elementName())) {
             throw new StorageException(
-                    "expected a " + rootName + " document, received " + describeError(response), null);
+                    "expected a " + rootNames[0] + " document, received " + describeError(response), null);
         }
         return root;
     }
 
     private static String getText(XmlElement parent, String name) {
+        return getChild(parent, name).textContent();
+    }
+
+    private static XmlElement getChild(XmlElement parent, String name) {
         return parent.getOptionalElementByName(name)
-                .orElseThrow(() -> new StorageException(parent.elementName() + " has no " + name + " element", null))
-                .textContent();
+                .orElseThrow(() -> new StorageException(parent.elementName() + " has no " + name + " element", null));
+    }
+
+    private static StorageException createStatusError(HttpReply response) {
+        return new StorageException(
+                describeError(response), null, WriteResult.Reason.fromHttpStatus(response.status()), response.status());
     }
 
     private static String describeError(HttpReply response) {
-        return ("status " + response.status() + " " + findErrorField(response, ERROR_CODE) + " "
-                        + findErrorField(response, ERROR_MESSAGE))
-                .strip();
+        String error = "status " + response.status() + " " + findErrorCode(response) + " "
+                + findErrorField(response, ERROR_MESSAGE);
+        return error.strip() + describeRequest(response);
+    }
+
+    private static String describeRequest(HttpReply response) {
+        StringJoiner fields = new StringJoiner(", ", " (", ")").setEmptyValue("");
+        for (String name : DIAGNOSTIC_HEADERS) {
+            response.headers().getAll(name).forEach(value -> fields.add(name + ": " + value));
+        }
+        return fields.toString();
+    }
+
+    /** Returns the code of an error document, or the empty string. */
+    static String findErrorCode(HttpReply response) {
+        return findErrorField(response, ERROR_CODE);
     }
 
     private static String findErrorField(HttpReply response, Pattern field) {

@@ -13,6 +13,7 @@ class S3ConfigurationTest {
         "s3://bucket/a?region=eu-west-1,https://bucket.s3.eu-west-1.amazonaws.com",
         "s3://dotted.bucket?region=eu-west-1,https://s3.eu-west-1.amazonaws.com/dotted.bucket",
         "s3://bucket?region=cn-north-1,https://bucket.s3.cn-north-1.amazonaws.com.cn",
+        "s3://log--usw2-az1--x-s3?region=us-west-2,https://log--usw2-az1--x-s3.s3express-usw2-az1.us-west-2.amazonaws.com",
         "s3://bucket?endpoint=http://[::1]:9000/,http://[::1]:9000/bucket"
     })
     void computesTheBucketUrl(URI uri, URI expectedUrl) {
@@ -42,6 +43,9 @@ class S3ConfigurationTest {
                 "s3://bucket?endpoint=http://host/path|http://host/path",
                 "s3://bucket?endpoint=http://a,|http[s]://host",
                 "s3://bucket?endpoint=http://a,http://a|duplicate",
+                "s3://bucket?sse=kms|aws:kms",
+                "s3://bucket?sse=AES256&kms-key-id=alias/varve|aws:kms",
+                "s3://bucket?credentials=password|chain",
                 "s3://id:password@bucket|credentials"
             })
     void refusesAnInvalidUri(URI uri, String expectedMessage) {

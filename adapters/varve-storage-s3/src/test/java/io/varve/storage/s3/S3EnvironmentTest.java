@@ -14,13 +14,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,7 +69,57 @@ class S3EnvironmentTest {
     }
 
     @Test
+    @Tag("slow")
+    void usesRoleCredentialsWithAnEndpointOnRequest() throws Exception {
+        try (ScriptedServer credentialService = new ScriptedServer(HttpServer.create())) {
+            credentialService.setResponse(200, """
+                    {"AccessKeyId": "role-key", "SecretAccessKey": "secret", "Token": "role-token", "Expiration": "%s"}
+                    """.formatted(Instant.now().plusSeconds(3600)), Map.of());
+            Map<String, String> environment =
+                    Map.of("AWS_CONTAINER_CREDENTIALS_FULL_URI", "http://127.0.0.1:" + credentialService.getPort());
+            assertThat(readKey(URI.create(server.getStoreUri("http://127.0.0.1") + "&credentials=chain"), environment))
+                    .contains("Optional.empty");
+        }
+        assertThat(server.requests.get(0).authorization()).contains("Credential=role-key/");
+        assertThat(server.requests.get(0).headers().getFirst("x-amz-security-token"))
+                .isEqualTo("role-token");
+    }
+
+    @Test
+    @Tag("slow")
+    void tunnelsHttpsThroughTheProxyUnlessTheHostIsExcluded() throws Exception {
+        try (ScriptedServer tlsServer = startTlsServer();
+                TunnelProxy proxy = new TunnelProxy(tlsServer.getPort())) {
+            URI uri = tlsServer.getStoreUri("https://127.0.0.1");
+            Map<String, String> environment = new HashMap<>(KEYS);
+            environment.put("HTTPS_PROXY", "http://user:password@127.0.0.1:" + proxy.getPort());
+            environment.put("NO_PROXY", ".internal, 127.0.0.1");
+            assertThat(readKey(uri, environment, getTrustOptions())).contains("Optional.empty");
+            assertThat(proxy.requestLines).isEmpty();
+
+            environment.put("NO_PROXY", ".internal,*.example,10.0.0.0/8");
+            assertThat(readKey(uri, environment, getTrustOptions())).contains("Optional.empty");
+            assertThat(proxy.requestLines)
+                    .contains(
+                            "CONNECT 127.0.0.1:" + tlsServer.getPort() + " HTTP/1.1",
+                            "proxy-authorization: Basic dXNlcjpwYXNzd29yZA==");
+        }
+    }
+
+    @Test
     void verifiesTheCertificateAndTheHostName() throws Exception {
+        try (ScriptedServer tlsServer = startTlsServer()) {
+            assertThat(readKey(tlsServer.getStoreUri("https://127.0.0.1"), KEYS, getTrustOptions()))
+                    .contains("Optional.empty");
+            assertThat(readKey(tlsServer.getStoreUri("https://localhost"), KEYS, getTrustOptions()))
+                    .contains("SSLHandshakeException");
+            assertThat(readKey(tlsServer.getStoreUri("https://127.0.0.1"), KEYS))
+                    .contains("SSLHandshakeException");
+            assertThat(tlsServer.requests).hasSize(1);
+        }
+    }
+
+    private ScriptedServer startTlsServer() throws Exception {
         Path keyStore = home.resolve("server.p12");
         runTool(
                 "keytool",
@@ -89,17 +142,13 @@ class S3EnvironmentTest {
         context.init(keyManagers.getKeyManagers(), null, null);
         HttpsServer https = HttpsServer.create();
         https.setHttpsConfigurator(new HttpsConfigurator(context));
-        String[] trustOptions = {"-Djavax.net.ssl.trustStore=" + keyStore, "-Djavax.net.ssl.trustStorePassword=password"
+        return new ScriptedServer(https);
+    }
+
+    private String[] getTrustOptions() {
+        return new String[] {
+            "-Djavax.net.ssl.trustStore=" + home.resolve("server.p12"), "-Djavax.net.ssl.trustStorePassword=password"
         };
-        try (ScriptedServer tlsServer = new ScriptedServer(https)) {
-            assertThat(readKey(tlsServer.getStoreUri("https://127.0.0.1"), KEYS, trustOptions))
-                    .contains("Optional.empty");
-            assertThat(readKey(tlsServer.getStoreUri("https://localhost"), KEYS, trustOptions))
-                    .contains("SSLHandshakeException");
-            assertThat(readKey(tlsServer.getStoreUri("https://127.0.0.1"), KEYS))
-                    .contains("SSLHandshakeException");
-            assertThat(tlsServer.requests).hasSize(1);
-        }
     }
 
     private String readKey(URI uri, Map<String, String> environment, String... jvmOptions) throws Exception {

@@ -10,10 +10,13 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,46 @@ class S3ResponseTest {
         server.setResponse(206, "23", Map.of("ETag", "\"a\"", "Content-Range", "bytes 2-3/10"));
         assertThatThrownBy(store.get("key", new ByteRange.Slice(2, 3))::join)
                 .hasMessageContaining("expected 3 bytes at offset 2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"301,REFUSED", "403,REFUSED", "500,OTHER", "503,THROTTLED"})
+    void reportsTheStatusRequestIdAndRegion(int status, WriteResult.Reason expectedReason) {
+        server.setResponse(
+                status,
+                "<Error><Code>Cause</Code></Error>",
+                Map.of("x-amz-request-id", "id-7", "x-amz-bucket-region", "eu-west-1"));
+        List<Throwable> failures = new ArrayList<>();
+        failures.add(((WriteResult.Unknown)
+                        store.putIfAbsent("key", ByteBuffer.allocate(1)).join())
+                .toException());
+        for (CompletableFuture<?> result :
+                List.of(store.get("key", ByteRange.all()), store.list("", null), store.delete(List.of("key")))) {
+            failures.add(result.handle((value, failure) -> failure.getCause()).join());
+        }
+        assertThat(failures)
+                .allSatisfy(failure -> assertThat(failure)
+                        .hasMessageEndingWith(
+                                status + " Cause (x-amz-request-id: id-7, x-amz-bucket-region: eu-west-1)")
+                        .hasFieldOrPropertyWithValue("failureReason", expectedReason)
+                        .hasFieldOrPropertyWithValue("httpStatus", status));
+    }
+
+    @Test
+    void signsEncryptionHeadersOnWritesOnly() {
+        URI uri = URI.create(server.getStoreUri("http://127.0.0.1") + "&kms-key-id=alias/varve");
+        try (ObjectStore encrypted = S3ObjectStoreProvider.open(uri, "key", "secret")) {
+            encrypted.putIfAbsent("key", ByteBuffer.allocate(1)).join();
+            encrypted.get("key", ByteRange.all()).join();
+        }
+        ScriptedServer.Request write = server.requests.get(0);
+        Map.of("", "aws:kms", "-aws-kms-key-id", "alias/varve", "-bucket-key-enabled", "true")
+                .forEach((suffix, expected) -> {
+                    assertThat(write.headers().getFirst("x-amz-server-side-encryption" + suffix))
+                            .isEqualTo(expected);
+                    assertThat(write.authorization()).contains("x-amz-server-side-encryption" + suffix);
+                });
+        assertThat(server.requests.get(1).authorization()).doesNotContain("encryption");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.varve.storage.s3;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,7 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A loopback server that records requests and sends one configured response. */
 final class ScriptedServer implements AutoCloseable {
-    record Request(String authorization, int clientPort) {}
+    record Request(String authorization, Headers headers, int clientPort) {}
 
     private record Response(int status, String body, Map<String, String> headers) {}
 
@@ -28,6 +29,7 @@ final class ScriptedServer implements AutoCloseable {
                 exchange.getRequestBody().readAllBytes();
                 requests.add(new Request(
                         exchange.getRequestHeaders().getFirst("Authorization"),
+                        exchange.getRequestHeaders(),
                         exchange.getRemoteAddress().getPort()));
                 byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
                 response.headers().forEach(exchange.getResponseHeaders()::add);

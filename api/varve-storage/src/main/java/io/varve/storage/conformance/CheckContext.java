@@ -103,12 +103,19 @@ final class CheckContext implements AutoCloseable {
 
     void createObjects(List<String> names) {
         for (int start = 0; start < names.size(); start += CREATE_BATCH_SIZE) {
-            List<CompletableFuture<WriteResult>> writes = names.stream()
-                    .skip(start)
-                    .limit(CREATE_BATCH_SIZE)
-                    .map(name -> startPut(name, generateBytes(1)))
-                    .toList();
-            writes.forEach(write -> assertApplied("putIfAbsent of a new key", awaitResult(write)));
+            List<String> batch = names.subList(start, Math.min(names.size(), start + CREATE_BATCH_SIZE));
+            List<CompletableFuture<WriteResult>> writes =
+                    batch.stream().map(name -> startPut(name, generateBytes(1))).toList();
+            awaitResult(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)));
+            for (int index = 0; index < batch.size(); index++) {
+                WriteResult result = writes.get(index).join();
+                if (result instanceof WriteResult.Unknown) {
+                    // A healthy cloud store fails a few of this many writes. Either answer means that the key exists.
+                    putIfAbsent(batch.get(index), generateBytes(1));
+                } else {
+                    assertApplied("putIfAbsent of a new key", result);
+                }
+            }
         }
     }
 
@@ -133,9 +140,9 @@ final class CheckContext implements AutoCloseable {
             if (!(result instanceof WriteResult.Unknown unknown)) {
                 return result;
             }
-            assertTrue(
-                    unknown.reason() == WriteResult.Reason.CONFLICT && attempt < MAX_CONFLICT_ATTEMPTS,
-                    "Write attempt " + attempt + " returned " + unknown);
+            if (unknown.reason() != WriteResult.Reason.CONFLICT || attempt == MAX_CONFLICT_ATTEMPTS) {
+                throw unknown.toException();
+            }
         }
     }
 

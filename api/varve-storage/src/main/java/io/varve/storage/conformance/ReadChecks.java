@@ -54,7 +54,7 @@ final class ReadChecks {
                 new ByteRange.Suffix(1),
                 new ByteRange.Suffix(100),
                 new ByteRange.Suffix(101));
-        for (int size : new int[] {0, 100}) {
+        for (int size : new int[] {0, 100, 200_000}) {
             String name = "size-" + size;
             ByteBuffer bytes = generateBytes(size);
             String token = context.createObject(name, bytes.duplicate());

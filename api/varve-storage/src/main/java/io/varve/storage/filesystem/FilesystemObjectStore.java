@@ -67,9 +67,9 @@ public final class FilesystemObjectStore implements ObjectStore {
 
     private CompletableFuture<WriteResult> submitWrite(String key, @Nullable String expectedToken, ByteBuffer bytes) {
         StoreKeys.checkKey(key);
-        return submitOperation("write of " + key, () -> files.writeObject(key, expectedToken, bytes))
-                .exceptionally(failure ->
-                        new WriteResult.Unknown(WriteResult.Reason.OTHER, String.valueOf(failure.getMessage())));
+        return runOperation(() -> files.writeObject(key, expectedToken, bytes))
+                .exceptionally(
+                        failure -> describeFailure("write of " + key, failure).toWriteResult());
     }
 
     @Override
@@ -90,6 +90,19 @@ public final class FilesystemObjectStore implements ObjectStore {
     }
 
     private <T> CompletableFuture<T> submitOperation(String description, Operation<T> operation) {
+        return runOperation(operation).exceptionally(failure -> {
+            throw describeFailure(description, failure);
+        });
+    }
+
+    // An error from a local filesystem, such as ENOSPC or EACCES, rarely ends without an operator.
+    private static StorageException describeFailure(String description, Throwable failure) {
+        WriteResult.Reason reason =
+                failure instanceof IOException ? WriteResult.Reason.REFUSED : WriteResult.Reason.OTHER;
+        return new StorageException("Filesystem " + description + " failed: " + failure, failure, reason, 0);
+    }
+
+    private <T> CompletableFuture<T> runOperation(Operation<T> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
             executor.execute(() -> {
@@ -100,13 +113,11 @@ public final class FilesystemObjectStore implements ObjectStore {
                 }
             });
         } catch (RejectedExecutionException e) {
-            result.completeExceptionally(new IOException(
+            result.completeExceptionally(new RejectedExecutionException(
                     executor.isShutdown() ? "the store is closed" : MAX_QUEUED_OPERATIONS + " operations are queued",
                     e));
         }
-        return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
-            throw new StorageException("Filesystem " + description + " failed: " + failure, failure);
-        });
+        return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Waits up to 5 seconds for submitted operations, so that the caller can then remove the directory. */

@@ -1,0 +1,44 @@
+package io.varve.storage;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Parses store URIs for adapters. */
+public final class StoreUris {
+    private StoreUris() {}
+
+    /** Returns the query parameters of {@code uri}. An error never quotes a value, which might be a secret. */
+    public static Map<String, String> parseParameters(URI uri, List<String> allowedNames) {
+        Map<String, String> parameters = new TreeMap<>();
+        String query = uri.getQuery();
+        for (String parameter : query == null ? new String[0] : query.split("&", -1)) {
+            String[] fields = parameter.split("=", 2);
+            if (!allowedNames.contains(fields[0])) {
+                throw new IllegalArgumentException(
+                        "Store URI parameter '" + fields[0] + "' is not one of " + allowedNames);
+            }
+            if (fields.length != 2 || parameters.put(fields[0], fields[1]) != null) {
+                throw new IllegalArgumentException("Store URI parameter '" + fields[0] + "' needs exactly one value");
+            }
+        }
+        return parameters;
+    }
+
+    /**
+     * Returns whether credentials may come from a role or a metadata service. With an {@code endpoint}, that takes {@code
+     * credentials=chain}, so that a host's cloud identity is not presented to another server by default.
+     */
+    public static boolean usesCredentialChain(Map<String, String> parameters) {
+        String source = parameters.getOrDefault("credentials", parameters.containsKey("endpoint") ? "static" : "chain");
+        checkChoice("credentials", source, List.of("chain", "static"));
+        return source.equals("chain");
+    }
+
+    public static void checkChoice(String name, String value, List<String> choices) {
+        if (!choices.contains(value)) {
+            throw new IllegalArgumentException("Store URI parameter '" + name + "' must be one of " + choices);
+        }
+    }
+}
