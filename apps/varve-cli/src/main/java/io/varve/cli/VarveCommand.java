@@ -21,6 +21,7 @@ import io.varve.cli.history.WatchCommand;
 import io.varve.cli.outcome.OutcomeCommand;
 import io.varve.cli.outcome.RequestIdCommand;
 import io.varve.cli.outcome.ResolveCommand;
+import io.varve.cli.store.StoreCommand;
 import io.varve.cli.table.CompactCommand;
 import io.varve.cli.table.DeleteCommand;
 import io.varve.cli.table.ExportCommand;
@@ -82,6 +83,7 @@ public final class VarveCommand implements Invocation.Holder {
             ResolveCommand.class,
             RequestIdCommand.class,
             FsckCommand.class,
+            StoreCommand.class,
             TokenCommand.class,
             NodeCommand.class);
 

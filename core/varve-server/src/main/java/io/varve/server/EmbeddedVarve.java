@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** A single node on a local directory, with a client, inside the calling process. It opens no socket. */
 public final class EmbeddedVarve implements AutoCloseable {
@@ -43,11 +44,9 @@ public final class EmbeddedVarve implements AutoCloseable {
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private final VarveClient client;
 
-    private EmbeddedVarve(Path directory, NodeOptions options) {
+    private EmbeddedVarve(Function<EmbeddedVarve, ObjectStore> storeOpener, NodeOptions options) {
         try {
-            ObjectStore store = new FilesystemObjectStore(directory);
-            closeActions.push(store::close);
-            lockDirectory(directory);
+            ObjectStore store = storeOpener.apply(this);
             SystemEnvironment environment = Startup.newEnvironment("varve-embedded");
             closeActions.push(environment::close);
             Node node =
@@ -68,7 +67,19 @@ public final class EmbeddedVarve implements AutoCloseable {
     }
 
     public static EmbeddedVarve open(Path directory, NodeOptions options) {
-        return new EmbeddedVarve(directory, options);
+        return new EmbeddedVarve(varve -> varve.openDirectory(directory), options);
+    }
+
+    /** Opens or initializes {@code store}, which the caller closes afterwards. No other node may be using it. */
+    public static EmbeddedVarve open(ObjectStore store, NodeOptions options) {
+        return new EmbeddedVarve(varve -> store, options);
+    }
+
+    private ObjectStore openDirectory(Path directory) {
+        ObjectStore store = new FilesystemObjectStore(directory);
+        closeActions.push(store::close);
+        lockDirectory(directory);
+        return store;
     }
 
     // Two instances would be safe, but neither could forward requests to the other.

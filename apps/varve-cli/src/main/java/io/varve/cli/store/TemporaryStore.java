@@ -1,0 +1,109 @@
+package io.varve.cli.store;
+
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A random prefix of a store, presented as an empty store, with counts of the requests that are billed. */
+final class TemporaryStore implements ObjectStore {
+    /** {@code writeCount} includes listings. */
+    record Usage(long writeCount, long readCount, long writtenBytes, long readBytes) {}
+
+    private final ObjectStore store;
+    private final String prefix = "probe/check-" + UUID.randomUUID() + "/";
+    private final LongAdder writeCount = new LongAdder();
+    private final LongAdder readCount = new LongAdder();
+    private final LongAdder writtenBytes = new LongAdder();
+    private final LongAdder readBytes = new LongAdder();
+
+    TemporaryStore(ObjectStore store) {
+        this.store = store;
+    }
+
+    String getPrefix() {
+        return prefix;
+    }
+
+    /** Returns the usage since the previous call. */
+    Usage takeUsage() {
+        return new Usage(
+                writeCount.sumThenReset(),
+                readCount.sumThenReset(),
+                writtenBytes.sumThenReset(),
+                readBytes.sumThenReset());
+    }
+
+    void deleteAll() {
+        String continuation = null;
+        do {
+            ListPage page = list("", continuation).join();
+            delete(page.entries().stream().map(ListPage.Entry::key).toList())
+                    .join()
+                    .checkConfirmed();
+            continuation = page.continuation();
+        } while (continuation != null);
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        readCount.increment();
+        return store.get(prefix + key, range).thenApply(result -> {
+            result.ifPresent(object -> readBytes.add(object.bytes().remaining()));
+            return result;
+        });
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return store.putIfAbsent(prefix + key, countWrite(bytes));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return store.compareAndSwap(prefix + key, token, countWrite(bytes));
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String keyPrefix, @Nullable String continuation) {
+        writeCount.increment();
+        return store.list(prefix + keyPrefix, continuation)
+                .thenApply(page -> new ListPage(
+                        page.entries().stream()
+                                .map(entry -> new ListPage.Entry(removePrefix(entry.key()), entry.size()))
+                                .toList(),
+                        page.continuation()));
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        return store.delete(keys.stream().map(key -> prefix + key).toList())
+                .thenApply(result -> new DeleteResult(result.failures().entrySet().stream()
+                        .collect(Collectors.toMap(failure -> removePrefix(failure.getKey()), Map.Entry::getValue))));
+    }
+
+    /** Leaves the underlying store open. */
+    @Override
+    public void close() {}
+
+    private ByteBuffer countWrite(ByteBuffer bytes) {
+        writeCount.increment();
+        writtenBytes.add(bytes.remaining());
+        return bytes;
+    }
+
+    private String removePrefix(String key) {
+        return key.substring(prefix.length());
+    }
+}
