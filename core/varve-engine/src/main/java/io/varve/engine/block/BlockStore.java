@@ -9,7 +9,6 @@ import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.Limits;
 import io.varve.protocol.Requests;
-import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.Request;
@@ -17,12 +16,12 @@ import io.varve.protocol.v1.UploadedObject;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StorageException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Uploads and reads block bytes. Any node may do both for any shard. Thread-safe. */
 public final class BlockStore {
@@ -132,14 +131,8 @@ public final class BlockStore {
         String key = ShardLayout.getShardPrefix(shard) + name;
         ByteBuffer object = store.getFormat().encodeObject(key, ObjectType.DATA, blocks, ByteString.EMPTY);
         CompletableFuture<Optional<String>> write = store.createObject(key, object, priority);
-        Cancellable timeout = store.getEventLoop()
-                .schedule(
-                        TimeUnit.SECONDS.toNanos(UPLOAD_TIMEOUT_SECONDS),
-                        () -> write.completeExceptionally(new StorageException(
-                                "Upload of '" + key + "' was not confirmed in " + UPLOAD_TIMEOUT_SECONDS + " s",
-                                null)));
+        store.limitWriteDuration(write, key, Duration.ofSeconds(UPLOAD_TIMEOUT_SECONDS));
         return write.thenApply(token -> {
-            timeout.cancel();
             if (token.isEmpty()) {
                 throw new StorageException("Upload of '" + key + "' found other content under its key", null);
             }

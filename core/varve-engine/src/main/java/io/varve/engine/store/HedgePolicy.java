@@ -24,6 +24,7 @@ public final class HedgePolicy {
 
     private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final double MAX_CREDIT = 1000;
+    private static final double THROTTLED_READ_COST = 10;
     private static final int CONFLICT_SAMPLE_COUNT = 32;
 
     /** While the store refuses overlapping writes, one hedge in this many is still sent, to notice a change. */
@@ -164,8 +165,9 @@ public final class HedgePolicy {
         credit = Math.min(MAX_CREDIT, credit + request.priority().copyCount - 1 + request.priority().hedgeShare);
     }
 
-    synchronized void recordThrottling() {
-        credit = -MAX_CREDIT;
+    /** Reads have a quota of their own, so only many throttled reads stop the hedging of writes too. */
+    synchronized void recordThrottling(RequestClass request) {
+        credit = request.isWrite() ? -MAX_CREDIT : Math.max(-MAX_CREDIT, credit - THROTTLED_READ_COST);
     }
 
     /** Records whether a write that overlapped another one to its key was refused for that reason. */

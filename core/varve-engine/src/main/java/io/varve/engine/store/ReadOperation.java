@@ -7,8 +7,6 @@ import java.util.function.Function;
 
 /** Reads and decodes a range. A decoding failure is retried too, because the damage may have occurred in transit. */
 final class ReadOperation<T> extends StoreOperation<Optional<T>> {
-    private static final int MAX_FAILURE_COUNT = 5;
-
     private final String key;
     private final ByteRange range;
     private final Function<StoredObject, T> decoder;
@@ -35,10 +33,5 @@ final class ReadOperation<T> extends StoreOperation<Optional<T>> {
                 completeOperation(object.map(decoder));
             }
         });
-    }
-
-    @Override
-    int getMaxFailureCount() {
-        return MAX_FAILURE_COUNT;
     }
 }

@@ -1,17 +1,17 @@
 package io.varve.engine.store;
 
 import com.google.common.collect.Lists;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
-import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
-import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
-import java.util.Collections;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +30,8 @@ public final class StoreClient implements AutoCloseable {
     private final HedgePolicy hedgePolicy;
     private final RetryBudget retryBudget;
     private final CpuMonitor cpuMonitor;
+    private final DeletePacer deletePacer;
+    private final WriteFailures writeFailures;
     private final @Nullable StoreClient parent;
     private volatile boolean isClosed;
 
@@ -51,6 +53,8 @@ public final class StoreClient implements AutoCloseable {
         this.hedgePolicy = hedgePolicy;
         this.retryBudget = parent == null ? new RetryBudget(environment, eventLoop) : parent.retryBudget;
         this.cpuMonitor = parent == null ? new CpuMonitor(environment) : parent.cpuMonitor;
+        this.deletePacer = parent == null ? new DeletePacer(environment.nanoTime()) : parent.deletePacer;
+        this.writeFailures = parent == null ? new WriteFailures() : parent.writeFailures;
         this.parent = parent;
     }
 
@@ -113,6 +117,18 @@ public final class StoreClient implements AutoCloseable {
         return new WriteOperation(this, List.of(key), token, ignored -> bytes, bytes.remaining(), priority).start();
     }
 
+    /** Fails {@code write} with {@link StorageException} after {@code timeout}, which stops further attempts. It may still be applied. */
+    public void limitWriteDuration(CompletableFuture<?> write, String key, Duration timeout) {
+        Cancellable timer = eventLoop.schedule(timeout.toNanos(), () -> {
+            StorageException cause = writeFailures.findCause();
+            write.completeExceptionally(new StorageException(
+                    "The write of '" + key + "' was not confirmed in " + timeout.toSeconds() + " s"
+                            + (cause == null ? "" : ": " + cause.getMessage()),
+                    cause));
+        });
+        write.whenComplete((result, error) -> timer.cancel());
+    }
+
     /** Lists {@code prefix}. Each page is passed to {@code consumer} after the future for the previous one completes. */
     public CompletableFuture<Void> listPages(String prefix, Function<ListPage, CompletableFuture<Void>> consumer) {
         CompletableFuture<Void> result = new CompletableFuture<>();
@@ -125,7 +141,8 @@ public final class StoreClient implements AutoCloseable {
             @Nullable String continuation,
             Function<ListPage, CompletableFuture<Void>> consumer,
             CompletableFuture<Void> result) {
-        moveToEventLoop(store.list(prefix, continuation))
+        new ListOperation(this, prefix, continuation)
+                .start()
                 .thenCompose(page -> consumer.apply(page).thenApply(ignored -> page))
                 .whenComplete((page, error) -> {
                     if (error != null) {
@@ -138,25 +155,25 @@ public final class StoreClient implements AutoCloseable {
                 });
     }
 
-    /** Deletes {@code keys} without retries. The future fails unless every deletion is confirmed. */
+    /** Deletes {@code keys} at the rate of the {@link DeletePacer}. The future fails unless every deletion is confirmed. */
     public CompletableFuture<Void> deleteObjects(List<String> keys) {
-        List<CompletableFuture<DeleteResult>> requests = Lists.partition(keys, ObjectStore.MAX_DELETE_KEYS).stream()
-                .map(store::delete)
-                .toList();
-        return moveToEventLoop(Futures.collectResults(requests)).thenAccept(results -> {
-            for (DeleteResult result : results) {
-                if (!result.failures().isEmpty()) {
-                    throw new StorageException(
-                            "Deletion failed for " + result.failures().size() + " keys, including '"
-                                    + Collections.min(result.failures().keySet()) + "'",
-                            null);
-                }
-            }
-        });
+        List<CompletableFuture<?>> batches = new ArrayList<>();
+        CompletableFuture<?> previous = CompletableFuture.runAsync(() -> {}, eventLoop);
+        batches.add(previous);
+        for (List<String> batch : Lists.partition(keys, DeletePacer.MAX_BATCH_KEYS)) {
+            // A key that cannot be deleted must not keep the later batches forever.
+            previous = previous.handle((result, error) -> batch).thenCompose(this::deleteBatch);
+            batches.add(previous);
+        }
+        return CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new));
     }
 
-    private <T> CompletableFuture<T> moveToEventLoop(CompletableFuture<T> future) {
-        return future.whenCompleteAsync((result, error) -> {}, eventLoop);
+    private CompletableFuture<Integer> deleteBatch(List<String> keys) {
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        eventLoop.schedule(
+                isClosed() ? 0 : deletePacer.reserveKeys(keys.size(), environment.nanoTime()),
+                () -> delay.complete(null));
+        return delay.thenCompose(ignored -> new DeleteOperation(this, keys).start());
     }
 
     public ObjectStore getStore() {
@@ -181,6 +198,14 @@ public final class StoreClient implements AutoCloseable {
 
     public RetryBudget getRetryBudget() {
         return retryBudget;
+    }
+
+    public WriteFailures getWriteFailures() {
+        return writeFailures;
+    }
+
+    DeletePacer getDeletePacer() {
+        return deletePacer;
     }
 
     public CpuMonitor getCpuMonitor() {

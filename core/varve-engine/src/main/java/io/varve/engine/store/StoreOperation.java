@@ -3,6 +3,7 @@ package io.varve.engine.store;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StorageException;
+import io.varve.storage.WriteResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,6 +15,9 @@ abstract class StoreOperation<T> {
     private static final long CONGESTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_DOUBLINGS = 8;
     private static final int MAX_OUTSTANDING_ATTEMPTS = 6;
+    private static final int MAX_ERROR_COUNT = 5;
+    /** With the backoff, this many attempts span about 7 seconds. */
+    private static final int MAX_THROTTLED_COUNT = 14;
 
     final StoreClient client;
     final HedgePolicy.RequestClass requestClass;
@@ -21,6 +25,7 @@ abstract class StoreOperation<T> {
     private Cancellable timer = () -> {};
     private int attemptCount;
     private int failureCount;
+    private int throttledCount;
     private long lastAttemptNanos;
     private @Nullable StorageException storageError;
 
@@ -32,8 +37,15 @@ abstract class StoreOperation<T> {
     /** Starts one attempt, which ends in {@link #completeOperation} or {@link #failAttempt}. */
     abstract void sendAttempt();
 
-    /** Returns how many attempts may fail before the operation does. */
-    abstract int getMaxFailureCount();
+    /** Returns whether so many attempts have failed that the operation fails. */
+    boolean hasExhaustedAttempts() {
+        return failureCount - throttledCount >= MAX_ERROR_COUNT || throttledCount >= MAX_THROTTLED_COUNT;
+    }
+
+    /** Returns whether an unanswered attempt is repeated. Otherwise the adapter's timeout ends it. */
+    boolean isHedged() {
+        return true;
+    }
 
     final CompletableFuture<T> start() {
         client.getEventLoop().execute(this::startAttempt);
@@ -74,11 +86,15 @@ abstract class StoreOperation<T> {
         failureCount++;
         if (error instanceof StorageException exception) {
             storageError = exception;
+            if (exception.getFailureReason() == WriteResult.Reason.THROTTLED) {
+                throttledCount++;
+                client.getHedgePolicy().recordThrottling(requestClass);
+            }
         }
         if (result.isDone() || failureCount < attemptCount) {
             return;
         }
-        if (failureCount >= getMaxFailureCount()) {
+        if (hasExhaustedAttempts()) {
             timer.cancel();
             // Corruption is not retried by callers, so it is reported only if every attempt read damaged bytes.
             result.completeExceptionally(storageError != null ? storageError : error);
@@ -112,10 +128,17 @@ abstract class StoreOperation<T> {
             setTimer(CONGESTION_CHECK_NANOS, this::startAttempt);
             return;
         }
-        if (attemptCount - failureCount < MAX_OUTSTANDING_ATTEMPTS && failureCount < getMaxFailureCount()) {
+        if (attemptCount - failureCount < MAX_OUTSTANDING_ATTEMPTS && !hasExhaustedAttempts()) {
             attemptCount++;
             lastAttemptNanos = nowNanos;
-            sendAttempt();
+            try {
+                sendAttempt();
+            } catch (RuntimeException e) {
+                client.getEventLoop().execute(() -> failAttempt(e));
+            }
+        }
+        if (!isHedged()) {
+            return;
         }
         long delayNanos = client.getHedgePolicy().getHedgeDelayNanos(requestClass, attemptCount);
         if (delayNanos == 0) {

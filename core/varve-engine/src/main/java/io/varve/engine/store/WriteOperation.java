@@ -27,6 +27,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     private final List<String> keys;
     private final @Nullable String expectedToken;
     private final Function<String, ByteBuffer> encoder;
+    private final long creationNanos;
 
     /** The keys that have had an attempt. */
     private final List<Target> targets = new ArrayList<>();
@@ -46,6 +47,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         this.keys = keys;
         this.expectedToken = expectedToken;
         this.encoder = encoder;
+        this.creationNanos = client.getEnvironment().nanoTime();
     }
 
     @Override
@@ -53,6 +55,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
         if (targets.size() < keys.size()) {
             String key = keys.get(targets.size());
             targets.add(new Target(key, encoder.apply(key)));
+            client.getDeletePacer().recordWrite();
         }
         long startNanos = client.getEnvironment().nanoTime();
         findLeastBusyTarget().sendWrite(startNanos);
@@ -65,8 +68,8 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
     }
 
     @Override
-    int getMaxFailureCount() {
-        return Integer.MAX_VALUE;
+    boolean hasExhaustedAttempts() {
+        return false;
     }
 
     private Target findLeastBusyTarget() {
@@ -124,10 +127,13 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                                 && unknown.reason() == WriteResult.Reason.CONFLICT);
             }
             if (reply instanceof WriteResult.Unknown unknown) {
-                if (unknown.reason() == WriteResult.Reason.THROTTLED) {
-                    client.getHedgePolicy().recordThrottling();
-                }
-                failAttempt(new StorageException(unknown.message(), null));
+                StorageException error = unknown.toException();
+                client.getWriteFailures()
+                        .recordFailure(
+                                WriteOperation.this,
+                                error,
+                                client.getEnvironment().nanoTime() - creationNanos);
+                failAttempt(error);
                 return;
             }
             recordLatency(startNanos);

@@ -9,6 +9,7 @@ import io.varve.protocol.v1.NodeRecord;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ public final class Heartbeat {
     /** Keeps the whole cluster at about ten writes a second, until the interval reaches its maximum. */
     private static final long INTERVAL_PER_NODE_MILLIS = 100;
 
-    private static final long ATTEMPT_TIMEOUT_MILLIS = 10_000;
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final long HEALTHY_LATENCY_MILLIS = 500;
     private static final long IMPAIRED_LATENCY_MILLIS = 2000;
@@ -121,7 +122,7 @@ public final class Heartbeat {
                 ? store.swapObject(key, token.get(), bytes, Priority.FOREGROUND)
                 : store.createObject(key, bytes, Priority.FOREGROUND);
         // A swap never settles if the record was deleted after the read.
-        loop.schedule(ATTEMPT_TIMEOUT_MILLIS, () -> write.cancel(false));
+        store.limitWriteDuration(write, key, ATTEMPT_TIMEOUT);
         return write;
     }
 

@@ -7,10 +7,12 @@ import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -20,7 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class InstrumentedStore implements ObjectStore {
     private final ObjectStore store;
     private final Map<Operation, DistributionDataPoint> durations;
     private final Map<Operation, CounterDataPoint> errors;
+    private final StoreErrorLog errorLog;
     private final Map<Operation, CounterDataPoint> byteCounts;
 
     InstrumentedStore(ObjectStore store, PrometheusRegistry registry) {
@@ -52,6 +55,7 @@ final class InstrumentedStore implements ObjectStore {
                 "Store requests that failed or have an unknown result.",
                 "operation",
                 operations);
+        errorLog = new StoreErrorLog(registry);
         byteCounts = Instruments.registerCounters(
                 registry,
                 "varve_store_bytes_total",
@@ -62,7 +66,7 @@ final class InstrumentedStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        return measureRequest(Operation.GET, () -> store.get(key, range), result -> false)
+        return measureRequest(Operation.GET, () -> store.get(key, range), result -> Optional.empty())
                 .thenApply(result -> {
                     result.ifPresent(object -> countBytes(Operation.GET, object.bytes()));
                     return result;
@@ -81,7 +85,7 @@ final class InstrumentedStore implements ObjectStore {
 
     @Override
     public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
-        return measureRequest(Operation.LIST, () -> store.list(prefix, continuation), page -> false);
+        return measureRequest(Operation.LIST, () -> store.list(prefix, continuation), page -> Optional.empty());
     }
 
     @Override
@@ -89,7 +93,9 @@ final class InstrumentedStore implements ObjectStore {
         return measureRequest(
                 Operation.DELETE,
                 () -> store.delete(keys),
-                result -> !result.failures().isEmpty());
+                result -> result.failures().isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(new StorageException(result.describeFailures(), null)));
     }
 
     @Override
@@ -100,7 +106,17 @@ final class InstrumentedStore implements ObjectStore {
     private CompletableFuture<WriteResult> measureWrite(
             ByteBuffer bytes, Supplier<CompletableFuture<WriteResult>> request) {
         countBytes(Operation.PUT, bytes);
-        return measureRequest(Operation.PUT, request, WriteResult.Unknown.class::isInstance);
+        return measureRequest(
+                Operation.PUT,
+                request,
+                result -> result instanceof WriteResult.Unknown unknown
+                        ? Optional.of(unknown.toException())
+                        : Optional.empty());
+    }
+
+    private void recordError(Operation operation, StorageException error) {
+        requireNonNull(errors.get(operation)).inc();
+        errorLog.recordError(operation, error);
     }
 
     private void countBytes(Operation operation, ByteBuffer bytes) {
@@ -108,13 +124,19 @@ final class InstrumentedStore implements ObjectStore {
     }
 
     private <T> CompletableFuture<T> measureRequest(
-            Operation operation, Supplier<CompletableFuture<T>> request, Predicate<T> isError) {
+            Operation operation,
+            Supplier<CompletableFuture<T>> request,
+            Function<T, Optional<StorageException>> errorFinder) {
         long startNanos = System.nanoTime();
         CompletableFuture<T> reply = request.get();
         reply.whenComplete((result, error) -> {
             requireNonNull(durations.get(operation)).observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
-            if (error != null || isError.test(result)) {
-                requireNonNull(errors.get(operation)).inc();
+            if (error == null) {
+                errorFinder.apply(result).ifPresent(failure -> recordError(operation, failure));
+            } else if (Futures.unwrapCause(error) instanceof StorageException failure) {
+                recordError(operation, failure);
+            } else {
+                recordError(operation, StorageException.wrapFailure("A store " + operation, error));
             }
         });
         return reply;

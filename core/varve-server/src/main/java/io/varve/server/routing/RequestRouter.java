@@ -33,6 +33,7 @@ public final class RequestRouter {
     private final EventLoop eventLoop;
     private final LeaderCaller leaderCaller;
     private final ReadRouter readRouter;
+    private final StoreFailureReporter storeFailureReporter;
     private final BlockStore blockStore;
     private final WriteBacklog uploadBacklog;
     private final BlockReader blockReader;
@@ -56,6 +57,7 @@ public final class RequestRouter {
         eventLoop = environment.newEventLoop();
         leaderCaller = new LeaderCaller(environment, transport);
         readRouter = new ReadRouter(eventLoop, leaderCaller);
+        storeFailureReporter = new StoreFailureReporter(context.store().getWriteFailures(), eventLoop);
         blockStore = new BlockStore(context.store());
         uploadBacklog = new WriteBacklog(
                 "The node's upload path",
@@ -70,17 +72,19 @@ public final class RequestRouter {
     /** Returns a future that never fails. */
     public CompletableFuture<Response> routeRequest(int shard, Request request) {
         ShardRoute route = routes.get(shard);
-        return admitRequest(route, request).handle((response, error) -> {
-            if (error != null) {
-                return ErrorResponses.describeUnexpectedError(error);
-            }
-            Destination destination = route.getDestination();
-            return destination.isRemote() && !request.hasInternal()
-                    ? response.toBuilder()
-                            .setLeaderAddress(destination.address())
-                            .build()
-                    : response;
-        });
+        return storeFailureReporter
+                .reportFailure(request, admitRequest(route, request))
+                .handle((response, error) -> {
+                    if (error != null) {
+                        return ErrorResponses.describeUnexpectedError(error);
+                    }
+                    Destination destination = route.getDestination();
+                    return destination.isRemote() && !request.hasInternal()
+                            ? response.toBuilder()
+                                    .setLeaderAddress(destination.address())
+                                    .build()
+                            : response;
+                });
     }
 
     /** Returns whether no request is being uploaded, held, forwarded or read. */

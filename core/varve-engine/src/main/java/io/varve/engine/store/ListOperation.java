@@ -1,0 +1,26 @@
+package io.varve.engine.store;
+
+import io.varve.storage.ListPage;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of a listing. */
+final class ListOperation extends StoreOperation<ListPage> {
+    private final String prefix;
+    private final @Nullable String continuation;
+
+    ListOperation(StoreClient client, String prefix, @Nullable String continuation) {
+        super(client, new HedgePolicy.RequestClass(false, 0, Priority.BACKGROUND));
+        this.prefix = prefix;
+        this.continuation = continuation;
+    }
+
+    @Override
+    void sendAttempt() {
+        awaitReply(client.getStore().list(prefix, continuation), this::completeOperation);
+    }
+
+    @Override
+    boolean isHedged() {
+        return false;
+    }
+}
