@@ -24,6 +24,7 @@
     <module>core/varve-rpc</module>
     <module>core/varve-runtime</module>
     <module>core/varve-server</module>
+    <module>adapters/varve-storage-azure</module>
     <module>adapters/varve-storage-s3</module>
     <module>apps/varve-cli</module>
     <module>apps/varve-node</module>
@@ -95,9 +96,18 @@
         <version>0.31.0</version>
       </dependency>
       <dependency>
-        <groupId>com.fasterxml.jackson.core</groupId>
-        <artifactId>jackson-databind</artifactId>
+        <groupId>com.fasterxml.jackson</groupId>
+        <artifactId>jackson-bom</artifactId>
         <version>2.23.0</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.azure</groupId>
+        <artifactId>azure-sdk-bom</artifactId>
+        <version>1.3.8</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>com.github.ben-manes.caffeine</groupId>
@@ -222,6 +232,11 @@
       <dependency>
         <groupId>io.varve</groupId>
         <artifactId>varve-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-storage-azure</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

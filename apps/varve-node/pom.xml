@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>io.varve</groupId>
+      <artifactId>varve-storage-azure</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.varve</groupId>
       <artifactId>varve-storage-s3</artifactId>
     </dependency>
     <dependency>

@@ -51,7 +51,8 @@ public final class NodeCommand implements Callable<Integer> {
             names = "--store",
             required = true,
             paramLabel = "URI",
-            description = "The object store: s3://BUCKET/PREFIX or file:///DIRECTORY.")
+            description =
+                    "The object store: s3://BUCKET/PREFIX, azure://ACCOUNT/CONTAINER/PREFIX or file:///DIRECTORY.")
     private String storeUri = "";
 
     @Option(

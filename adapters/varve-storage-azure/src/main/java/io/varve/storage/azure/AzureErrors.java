@@ -1,0 +1,56 @@
+package io.varve.storage.azure;
+
+import com.azure.core.http.HttpHeaderName;
+import com.azure.storage.blob.models.BlobErrorCode;
+import com.azure.storage.blob.models.BlobStorageException;
+import io.varve.storage.StorageException;
+import io.varve.storage.WriteResult.Reason;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import reactor.core.publisher.Mono;
+
+/** Classifies Azure's errors (R1). Only an error code is an answer: a status alone, such as 404, has several meanings. */
+final class AzureErrors {
+    private static final long TIMEOUT_NANOS_PER_BYTE = Duration.ofSeconds(1).toNanos() >> 20;
+
+    private AzureErrors() {}
+
+    static boolean hasCode(Throwable failure, BlobErrorCode code) {
+        return failure instanceof BlobStorageException exception && code.equals(exception.getErrorCode());
+    }
+
+    static boolean hasStatus(Throwable failure, int status) {
+        return failure instanceof BlobStorageException exception && exception.getStatusCode() == status;
+    }
+
+    // The SDK's message is omitted: it quotes the response body, which can repeat the string that was signed.
+    static StorageException describeFailure(String action, Throwable failure) {
+        if (!(failure instanceof BlobStorageException exception)) {
+            return StorageException.wrapFailure(action, failure);
+        }
+        int status = exception.getStatusCode();
+        String message = "%s failed: status %d %s (x-ms-request-id: %s)"
+                .formatted(
+                        action,
+                        status,
+                        exception.getErrorCode(),
+                        exception.getResponse().getHeaderValue(HttpHeaderName.X_MS_REQUEST_ID));
+        // On Azure, status 409 is a lasting state such as an immutability policy, never an overlapping write.
+        return new StorageException(
+                message, null, status == 409 ? Reason.REFUSED : Reason.fromHttpStatus(status), status);
+    }
+
+    /** Fails {@code request} after {@code baseTimeout} plus one second for each MiB of {@code byteCount}. */
+    static <T> Mono<T> limitDuration(Mono<T> request, Duration baseTimeout, long byteCount) {
+        Duration timeout = baseTimeout.plusNanos(byteCount * TIMEOUT_NANOS_PER_BYTE);
+        return request.timeout(
+                timeout, Mono.error(() -> new StorageException("timed out after " + timeout.toMillis() + " ms", null)));
+    }
+
+    static String requireToken(@Nullable String entityTag) {
+        if (entityTag == null) {
+            throw new StorageException("the response has no ETag", null);
+        }
+        return entityTag.replace("\"", "");
+    }
+}

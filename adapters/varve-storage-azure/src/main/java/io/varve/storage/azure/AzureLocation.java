@@ -1,0 +1,44 @@
+package io.varve.storage.azure;
+
+import io.varve.storage.StoreKeys;
+import io.varve.storage.StoreUris;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A parsed {@code azure://} URI.
+ *
+ * @param prefix empty, or ends in {@code /}
+ * @param endpoint the URL of the account's Blob service
+ * @param allowsIdentity whether a workload or managed identity may be used, which may query a metadata service
+ */
+record AzureLocation(String account, String container, String prefix, String endpoint, boolean allowsIdentity) {
+    private static final Pattern ADDRESS = Pattern.compile("([a-z0-9]{3,24})/([a-z0-9][a-z0-9-]{2,62})(?:/(.+?))?/?");
+
+    static AzureLocation parseUri(URI uri) {
+        Map<String, String> parameters = StoreUris.parseParameters(uri, List.of("endpoint", "credentials"));
+        Matcher address = ADDRESS.matcher(uri.getAuthority() + uri.getPath());
+        if (!address.matches() || uri.getFragment() != null) {
+            throw new IllegalArgumentException(
+                    "An Azure store URI must have the form azure://account/container[/prefix][?endpoint=URL],"
+                            + " with lowercase names of at least 3 characters and no credentials");
+        }
+        String account = address.group(1);
+        String prefix = address.group(3) == null ? "" : address.group(3) + "/";
+        StoreKeys.checkPrefix(prefix);
+        String endpoint = parameters.getOrDefault("endpoint", "https://" + account + ".blob.core.windows.net");
+        if (!endpoint.matches("https?://[^/?#@\\s]+(/" + account + ")?/?")) {
+            throw new IllegalArgumentException(
+                    "An Azure endpoint must have the form http[s]://host[:port][/" + account + "]");
+        }
+        if (endpoint.contains("//" + account + "-secondary.")) {
+            throw new IllegalArgumentException(
+                    "Azure endpoint '" + endpoint + "' is a secondary region, whose reads can miss completed writes");
+        }
+        return new AzureLocation(
+                account, address.group(2), prefix, endpoint, StoreUris.usesCredentialChain(parameters));
+    }
+}

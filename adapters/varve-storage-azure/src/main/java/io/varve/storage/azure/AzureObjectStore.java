@@ -1,0 +1,196 @@
+package io.varve.storage.azure;
+
+import com.azure.core.http.HttpHeaderName;
+import com.azure.core.http.rest.PagedResponse;
+import com.azure.core.util.BinaryData;
+import com.azure.core.util.DateTimeRfc1123;
+import com.azure.storage.blob.BlobContainerAsyncClient;
+import com.azure.storage.blob.BlobServiceAsyncClient;
+import com.azure.storage.blob.models.BlobErrorCode;
+import com.azure.storage.blob.models.BlobItem;
+import com.azure.storage.blob.models.BlobListDetails;
+import com.azure.storage.blob.models.BlobRequestConditions;
+import com.azure.storage.blob.models.ListBlobsOptions;
+import com.azure.storage.blob.options.BlockBlobSimpleUploadOptions;
+import com.azure.storage.blob.specialized.BlockBlobAsyncClient;
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.InspectableStore;
+import io.varve.storage.ListPage;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoreFinding;
+import io.varve.storage.StoreKeys;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reactor.core.publisher.Flux;
+import reactor.core.publisher.Mono;
+import reactor.core.scheduler.Schedulers;
+
+/** The Azure Blob Storage adapter. An object is a block blob, and its version token is the ETag. */
+final class AzureObjectStore implements InspectableStore {
+    private static final int PAGE_SIZE = 1000;
+    private static final int MAX_CONCURRENT_DELETES = 32;
+
+    private final BlobServiceAsyncClient service;
+    private final BlobContainerAsyncClient container;
+    private final String storePrefix;
+    private final Duration requestTimeout;
+    private volatile boolean isClosed;
+
+    AzureObjectStore(AzureLocation location, BlobServiceAsyncClient service, Duration requestTimeout) {
+        this.service = service;
+        this.container = service.getBlobContainerAsyncClient(location.container());
+        this.storePrefix = location.prefix();
+        this.requestTimeout = requestTimeout;
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        StoreKeys.checkKey(key);
+        return startOperation(() -> new BlobReader(getBlob(key), range, requestTimeout).readRange())
+                .map(Optional::of)
+                .onErrorReturn(failure -> AzureErrors.hasCode(failure, BlobErrorCode.BLOB_NOT_FOUND), Optional.empty())
+                .onErrorMap(failure -> AzureErrors.describeFailure("Azure get of " + key, failure))
+                .toFuture();
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return putBlob(key, new BlobRequestConditions().setIfNoneMatch("*"), bytes.slice());
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return putBlob(key, new BlobRequestConditions().setIfMatch('"' + token + '"'), bytes.slice());
+    }
+
+    private CompletableFuture<WriteResult> putBlob(String key, BlobRequestConditions conditions, ByteBuffer bytes) {
+        StoreKeys.checkKey(key);
+        return startOperation(() -> uploadBlob(key, conditions, bytes))
+                .onErrorReturn(AzureObjectStore::isConditionFailure, new WriteResult.ConditionFailed())
+                .onErrorResume(failure -> Mono.just(AzureErrors.describeFailure("Azure write of " + key, failure)
+                        .toWriteResult()))
+                .toFuture();
+    }
+
+    private Mono<WriteResult> uploadBlob(String key, BlobRequestConditions conditions, ByteBuffer bytes)
+            throws NoSuchAlgorithmException {
+        byte[] body = new byte[bytes.remaining()];
+        bytes.get(body);
+        BlockBlobSimpleUploadOptions options = new BlockBlobSimpleUploadOptions(BinaryData.fromBytes(body))
+                .setContentMd5(MessageDigest.getInstance("MD5").digest(body))
+                .setRequestConditions(conditions);
+        return AzureErrors.limitDuration(getBlob(key).uploadWithResponse(options), requestTimeout, body.length)
+                .map(response -> new WriteResult.Applied(
+                        AzureErrors.requireToken(response.getValue().getETag()),
+                        parseDateMillis(response.getHeaders().getValue(HttpHeaderName.DATE))));
+    }
+
+    private static OptionalLong parseDateMillis(@Nullable String date) {
+        return date == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(
+                        new DateTimeRfc1123(date).getDateTime().toInstant().toEpochMilli());
+    }
+
+    // A lost create has status 409, and status 412 also reports a lease.
+    private static boolean isConditionFailure(Throwable failure) {
+        return Stream.of(
+                        BlobErrorCode.BLOB_ALREADY_EXISTS,
+                        BlobErrorCode.CONDITION_NOT_MET,
+                        BlobErrorCode.BLOB_NOT_FOUND)
+                .anyMatch(code -> AzureErrors.hasCode(failure, code));
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+        StoreKeys.checkPrefix(prefix);
+        ListBlobsOptions options = new ListBlobsOptions()
+                .setPrefix(storePrefix.isEmpty() && prefix.isEmpty() ? null : storePrefix + prefix)
+                .setDetails(new BlobListDetails().setRetrieveMetadata(true))
+                .setMaxResultsPerPage(PAGE_SIZE);
+        // The SDK would prefetch the following page for a subscriber that requests more than one.
+        return startOperation(() -> AzureErrors.limitDuration(
+                        container
+                                .listBlobs(options, continuation)
+                                .byPage()
+                                .take(1, true)
+                                .single(),
+                        requestTimeout,
+                        0))
+                .map(this::convertPage)
+                .onErrorMap(failure -> AzureErrors.describeFailure("Azure list of " + prefix, failure))
+                .toFuture();
+    }
+
+    private ListPage convertPage(PagedResponse<BlobItem> page) {
+        List<ListPage.Entry> entries = page.getValue().stream()
+                // An account with a hierarchical namespace lists its directories too.
+                .filter(blob ->
+                        blob.getMetadata() == null || !blob.getMetadata().containsKey("hdi_isfolder"))
+                .map(blob -> new ListPage.Entry(
+                        blob.getName().substring(storePrefix.length()),
+                        blob.getProperties().getContentLength()))
+                .filter(entry -> StoreKeys.isValidKey(entry.key()))
+                .toList();
+        String marker = page.getContinuationToken();
+        return new ListPage(entries, marker == null || marker.isEmpty() ? null : marker);
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        StoreKeys.checkDeleteKeys(keys);
+        return Flux.fromIterable(List.copyOf(keys))
+                .flatMap(key -> deleteBlob(key).map(message -> Map.entry(key, message)), MAX_CONCURRENT_DELETES)
+                .collectMap(Map.Entry::getKey, Map.Entry::getValue)
+                .map(DeleteResult::new)
+                .toFuture();
+    }
+
+    /** Returns the error message, or nothing if the deletion is confirmed. */
+    private Mono<String> deleteBlob(String key) {
+        return startOperation(() -> AzureErrors.limitDuration(getBlob(key).delete(), requestTimeout, 0))
+                .then(Mono.<String>empty())
+                .onErrorComplete(failure -> AzureErrors.hasCode(failure, BlobErrorCode.BLOB_NOT_FOUND))
+                .onErrorResume(failure ->
+                        Mono.just(String.valueOf(AzureErrors.describeFailure("Azure delete of " + key, failure)
+                                .getMessage())));
+    }
+
+    @Override
+    public CompletableFuture<List<StoreFinding>> inspectSettings() {
+        return AccountSettings.inspectSettings(service, requestTimeout).toFuture();
+    }
+
+    /** Keeps checksums, signing and token requests off the caller's thread. */
+    private <T> Mono<T> startOperation(Callable<Mono<T>> operation) {
+        return isClosed
+                ? Mono.error(new StorageException("the store is closed", null))
+                : Mono.fromCallable(operation)
+                        .subscribeOn(Schedulers.boundedElastic())
+                        .flatMap(Function.identity());
+    }
+
+    private BlockBlobAsyncClient getBlob(String key) {
+        return container.getBlobAsyncClient(storePrefix + key).getBlockBlobAsyncClient();
+    }
+
+    /** Refuses further operations. The connections belong to the process, and close when they are idle. */
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+}

@@ -1,0 +1,33 @@
+package io.varve.storage.azure;
+
+import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStoreProvider;
+import java.net.URI;
+import java.time.Duration;
+
+/** Opens {@code azure://account/container/optional/prefix?endpoint=URL}. */
+public final class AzureObjectStoreProvider implements ObjectStoreProvider {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    @Override
+    public String getScheme() {
+        return "azure";
+    }
+
+    /** Opens the store with the credentials of this process. */
+    @Override
+    public ObjectStore open(URI uri) {
+        AzureLocation location = AzureLocation.parseUri(uri);
+        return new AzureObjectStore(location, BlobClients.createClient(location), REQUEST_TIMEOUT);
+    }
+
+    /** Opens the store with an account key. */
+    public static ObjectStore open(URI uri, String accountKey) {
+        return open(uri, accountKey, REQUEST_TIMEOUT);
+    }
+
+    static ObjectStore open(URI uri, String accountKey, Duration requestTimeout) {
+        AzureLocation location = AzureLocation.parseUri(uri);
+        return new AzureObjectStore(location, BlobClients.createClient(location, accountKey), requestTimeout);
+    }
+}

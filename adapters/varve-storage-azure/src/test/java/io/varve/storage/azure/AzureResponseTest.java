@@ -1,0 +1,162 @@
+package io.varve.storage.azure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Responses that Azurite never sends, from a scripted server on loopback. */
+class AzureResponseTest {
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final AtomicInteger requestCount = new AtomicInteger();
+    private final ObjectStore store = openStore(Duration.ofMinutes(1));
+    private volatile HttpHandler handler;
+
+    AzureResponseTest() throws IOException {
+        server.createContext("/", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            requestCount.incrementAndGet();
+            handler.handle(exchange);
+        });
+        server.start();
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    private ObjectStore openStore(Duration timeout) {
+        return AzureObjectStoreProvider.open(
+                URI.create("azure://account/container?endpoint=http://127.0.0.1:"
+                        + server.getAddress().getPort() + "/account"),
+                "a2V5",
+                timeout);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "404,ContainerNotFound,REFUSED",
+        "403,AuthorizationPermissionMismatch,REFUSED",
+        "409,BlobImmutableDueToPolicy,REFUSED",
+        "412,LeaseIdMissing,REFUSED",
+        "500,OperationTimedOut,OTHER",
+        "503,ServerBusy,THROTTLED"
+    })
+    void reportsAnErrorWithItsCauseAndDoesNotRetry(int status, String code, WriteResult.Reason expectedReason) {
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("x-ms-error-code", code);
+            exchange.getResponseHeaders().add("x-ms-request-id", "id-7");
+            exchange.sendResponseHeaders(status, -1);
+            exchange.close();
+        };
+        String cause = "status " + status + " " + code + " (x-ms-request-id: id-7)";
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join())
+                .isEqualTo(new WriteResult.Unknown(expectedReason, "Azure write of key failed: " + cause, status));
+        assertThatThrownBy(store.get("key", ByteRange.all())::join)
+                .hasCauseInstanceOf(StorageException.class)
+                .hasMessageContaining(cause);
+        assertThatThrownBy(store.list("", null)::join).hasMessageContaining(cause);
+        assertThat(store.delete(List.of("key")).join().failures().get("key")).contains(cause);
+        assertThat(requestCount).hasValue(4);
+    }
+
+    @Test
+    void sendsAWriteOnceWhenAReusedConnectionCloses() {
+        handler = serveBlob(new byte[1], "a");
+        store.get("key", new ByteRange.Suffix(1)).join();
+        handler = exchange -> exchange.close();
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+        assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void timesOutHungRequests() {
+        handler = exchange -> {};
+        ObjectStore shortTimeoutStore = openStore(Duration.ofMillis(100));
+        assertThat(shortTimeoutStore.putIfAbsent("key", ByteBuffer.allocate(1)).join())
+                .asString()
+                .contains("timed out");
+        assertThatThrownBy(shortTimeoutStore.get("key", ByteRange.all())::join).hasMessageContaining("timed out");
+    }
+
+    @Test
+    void failsATruncatedRead() {
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("ETag", "a");
+            exchange.sendResponseHeaders(200, 10);
+            exchange.getResponseBody().write(new byte[5]);
+            exchange.getResponseBody().flush();
+            throw new IOException("Closes the connection");
+        };
+        assertThatThrownBy(store.get("key", ByteRange.all())::join).hasCauseInstanceOf(StorageException.class);
+    }
+
+    @Test
+    void returnsTheSuffixOfOneVersionWhenTheBlobIsReplacedDuringTheRead() {
+        byte[] replacement = new byte[300_000];
+        new Random(1).nextBytes(replacement);
+        handler = exchange -> (requestCount.get() == 1
+                        ? serveBlob(new byte[200_000], "old")
+                        : serveBlob(replacement, "new"))
+                .handle(exchange);
+        assertThat(store.get("key", new ByteRange.Suffix(100)).join())
+                .contains(new StoredObject(ByteBuffer.wrap(replacement, 299_900, 100), "new", 300_000));
+    }
+
+    @Test
+    void listsOnePageWithOneRequestAndOmitsDirectories() {
+        byte[] body = """
+                <EnumerationResults><Blobs>
+                <Blob><Name>log</Name><Properties><Content-Length>0</Content-Length></Properties>
+                <Metadata><hdi_isfolder>true</hdi_isfolder></Metadata></Blob>
+                <Blob><Name>log/1</Name><Properties><Content-Length>7</Content-Length></Properties></Blob>
+                </Blobs><NextMarker>next</NextMarker></EnumerationResults>
+                """.replace("\n", "").getBytes(StandardCharsets.UTF_8);
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("Content-Type", "application/xml");
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        };
+        for (int index = 0; index < 3; index++) {
+            assertThat(store.list("", null).join())
+                    .isEqualTo(new ListPage(List.of(new ListPage.Entry("log/1", 7)), "next"));
+        }
+        assertThat(requestCount).hasValue(3);
+    }
+
+    private static HttpHandler serveBlob(byte[] blob, String token) {
+        return exchange -> {
+            String[] range = exchange.getRequestHeaders().getFirst("x-ms-range").split("[=-]", -1);
+            int start = Integer.parseInt(range[1]);
+            int end = Math.min(Integer.parseInt(range[2]) + 1, blob.length);
+            exchange.getResponseHeaders().add("ETag", '"' + token + '"');
+            exchange.getResponseHeaders().add("Content-Range", "bytes " + start + "-" + (end - 1) + "/" + blob.length);
+            exchange.sendResponseHeaders(206, end - start);
+            exchange.getResponseBody().write(blob, start, end - start);
+            exchange.close();
+        };
+    }
+}
