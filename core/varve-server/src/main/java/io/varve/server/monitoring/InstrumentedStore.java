@@ -55,7 +55,7 @@ final class InstrumentedStore implements ObjectStore {
                 "Store requests that failed or have an unknown result.",
                 "operation",
                 operations);
-        errorLog = new StoreErrorLog(registry);
+        errorLog = new StoreErrorLog(registry, operations);
         byteCounts = Instruments.registerCounters(
                 registry,
                 "varve_store_bytes_total",

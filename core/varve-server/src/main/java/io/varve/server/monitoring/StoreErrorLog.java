@@ -4,6 +4,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult.Reason;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -21,13 +22,15 @@ final class StoreErrorLog {
     private final Counter counter;
     private final Map<Kind, LimitedLog> logs = new ConcurrentHashMap<>();
 
-    StoreErrorLog(PrometheusRegistry registry) {
+    StoreErrorLog(PrometheusRegistry registry, Collection<? extends Enum<?>> operations) {
         counter = Counter.builder()
                 .name("varve_store_error_causes_total")
                 .help("Store errors by reason and HTTP status.")
                 .labelNames("operation", "reason", "status")
                 .withoutExemplars()
                 .register(registry);
+        operations.forEach(operation -> counter.initLabelValues(
+                Instruments.formatLabel(operation), Instruments.formatLabel(Reason.OTHER), NO_STATUS));
     }
 
     void recordError(Enum<?> operation, StorageException error) {

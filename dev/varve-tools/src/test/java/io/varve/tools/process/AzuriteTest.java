@@ -10,6 +10,7 @@ import com.azure.storage.common.StorageSharedKeyCredential;
 import io.varve.cli.ExternalPrograms;
 import io.varve.localcluster.Ports;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.WriteResult;
 import io.varve.storage.azure.AzureObjectStoreProvider;
 import io.varve.storage.conformance.ConformanceKit;
 import java.io.IOException;
