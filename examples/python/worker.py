@@ -93,8 +93,9 @@ class Client:
             return RejectedError(message)
         if outcome_class in ("REFUSED", "INVALID"):
             # This request had no effect, but another one with its key may have.
-            state = self._send_request("resolve", job).get("outcome", {}).get("state")
-            if state in ("CANCELLED", "REFUSED"):
+            resolution = self._send_request("resolve", job)
+            state = resolution.get("outcome", {}).get("state")
+            if state in ("CANCELLED", "REFUSED") or resolution.get("failure", {}).get("code") == "DATABASE_NOT_FOUND":
                 return RejectedError(message)
             if state == "COMMITTED" and outcome_class == "INVALID":
                 return AlreadyCommittedError(f"The key is committed, and this request is invalid: {message}")

@@ -5,7 +5,8 @@ import io.varve.protocol.v1.Failure;
 
 /**
  * The idempotency key belongs to a commit with other content, or to a commit in a database that was dropped since. Or the
- * call would change a committed transaction. The job has run, so this is not a {@link RejectedException}.
+ * call would change a committed transaction, or a repeated run of a committed job failed. The job has run, so this is not
+ * a {@link RejectedException}.
  */
 public final class AlreadyCommittedException extends VarveException {
     private final CommitReceipt receipt;
@@ -17,6 +18,6 @@ public final class AlreadyCommittedException extends VarveException {
 
     /** Returns the commit that holds the key. */
     public CommitResult getExistingCommit() {
-        return CommitResult.fromReceipt(receipt, true);
+        return CommitResult.fromExistingCommit(receipt);
     }
 }

@@ -1,12 +1,12 @@
 package io.varve.client;
 
-import com.google.common.collect.AbstractIterator;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Watch;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -46,15 +46,25 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
     /** Returns an endless iterator that blocks until the next version exists. */
     @Override
     public Iterator<VersionInfo> iterator() {
-        return new AbstractIterator<>() {
-            private Iterator<VersionInfo> page = Collections.emptyIterator();
+        return new Iterator<>() {
+            private final Queue<VersionInfo> page = new ArrayDeque<>();
 
             @Override
-            protected VersionInfo computeNext() {
-                while (!page.hasNext()) {
-                    page = startPoll().awaitResult().iterator();
+            public boolean hasNext() {
+                // A poll or another iterator may have returned some of the page.
+                while (!page.isEmpty() && page.element().version() <= lastVersion) {
+                    page.remove();
                 }
-                VersionInfo version = page.next();
+                while (page.isEmpty()) {
+                    page.addAll(startPoll().awaitResult());
+                }
+                return true;
+            }
+
+            @Override
+            public VersionInfo next() {
+                boolean unused = hasNext();
+                VersionInfo version = page.remove();
                 lastVersion = version.version();
                 return version;
             }

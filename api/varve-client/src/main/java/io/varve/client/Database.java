@@ -3,28 +3,33 @@ package io.varve.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DeleteTag;
+import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.ExpireVersions;
-import io.varve.protocol.v1.GetOutcome;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.GetTransaction;
 import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
-import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A thread-safe handle to a database name. {@link VarveClient} describes errors and asynchronous calls. */
 public final class Database {
     private final Dispatcher dispatcher;
     private final String name;
+    private final @Nullable Job job;
 
-    Database(Dispatcher dispatcher, String name) {
+    /** If there is a {@code job}, the mutations of this handle are its attempts. */
+    Database(Dispatcher dispatcher, String name, @Nullable Job job) {
+        this.job = job;
         this.dispatcher = dispatcher;
         this.name = name;
     }
@@ -37,17 +42,29 @@ public final class Database {
         return new CommitBuilder(request -> startMutation(request, CommitResult::fromResponse));
     }
 
+    /**
+     * Returns a new run of the job with {@code idempotencyKey} and the saved {@code requestId}. Creating it sends nothing.
+     * The handle from {@link Job#getDatabase} returns its own job, so that a library's steps join it.
+     */
+    public Job newJob(@Nullable String idempotencyKey, @Nullable RequestId requestId) {
+        if (job == null) {
+            return new Job(dispatcher, name, idempotencyKey, requestId);
+        }
+        checkArgument(
+                job.getUnappliedState().matchesIdentity(idempotencyKey, requestId),
+                "idempotencyKey is %s and requestId is %s; expected null, or the values with which the job began",
+                idempotencyKey,
+                requestId);
+        return job;
+    }
+
     /** Begins a transaction, for a commit that is too large for one request. */
     public Transaction beginTransaction() {
-        return new TransactionOpener(this, TransactionOptions.DEFAULT)
-                .startBegin()
-                .awaitResult();
+        return beginTransaction(TransactionOptions.DEFAULT);
     }
 
     public CompletableFuture<Transaction> beginTransactionAsync() {
-        return new TransactionOpener(this, TransactionOptions.DEFAULT)
-                .startBegin()
-                .toFuture();
+        return beginTransactionAsync(TransactionOptions.DEFAULT);
     }
 
     public Transaction beginTransaction(TransactionOptions options) {
@@ -63,15 +80,11 @@ public final class Database {
      * covers the last savepoint; {@link Transaction#createSavepoint} tells its length.
      */
     public Transaction resumeTransaction(String id, String replacedOwner) {
-        return new TransactionOpener(this, TransactionOptions.DEFAULT)
-                .startResume(id, replacedOwner)
-                .awaitResult();
+        return resumeTransaction(id, replacedOwner, TransactionOptions.DEFAULT);
     }
 
     public CompletableFuture<Transaction> resumeTransactionAsync(String id, String replacedOwner) {
-        return new TransactionOpener(this, TransactionOptions.DEFAULT)
-                .startResume(id, replacedOwner)
-                .toFuture();
+        return resumeTransactionAsync(id, replacedOwner, TransactionOptions.DEFAULT);
     }
 
     /** Resumes with the key and the request id of {@code options}. The lease keeps its duration. */
@@ -269,6 +282,7 @@ public final class Database {
     /**
      * Looks up a mutation without changing anything, so {@link Outcome.State#NOT_FOUND} is not final.
      *
+     * @throws NotFoundException if the database has never existed
      * @throws UncertainOutcomeException if the request id is older than the ledger's retention
      */
     public Outcome getOutcome(RequestIdentity request) {
@@ -281,8 +295,10 @@ public final class Database {
 
     /**
      * Returns the final outcome of a mutation. If it has not taken effect, this ensures that it never will. A new call
-     * can then use the same idempotency key, but not the same request id.
+     * can then use the same idempotency key, but not the same request id. An open transaction that {@code request} names
+     * is aborted.
      *
+     * @throws NotFoundException for a key, if the database has never existed
      * @throws UncertainOutcomeException if no leader answers, or the request id is older than the ledger's retention
      */
     public Outcome resolve(RequestIdentity request) {
@@ -298,7 +314,38 @@ public final class Database {
     }
 
     <T> Call<T> startMutation(Request.Builder request, Function<Response, T> decoder) {
-        return dispatcher.startMutation(request.setDatabase(name), decoder);
+        Job owner = job;
+        return owner == null || request.hasResolve()
+                ? dispatcher.startMutation(request.setDatabase(name), decoder)
+                : CompositeOperation.startCall(
+                        this,
+                        () -> RequestIdentity.fromRequest(request.build()),
+                        operation -> owner.getUnappliedState().sendAttempt(operation, request),
+                        decoder);
+    }
+
+    /** Returns the state of this handle's job, or a new one for the identity in {@code options}. */
+    JobState selectJobState(TransactionOptions options) {
+        return job == null
+                ? new JobState(
+                        Objects.toString(options.idempotencyKey(), ""),
+                        () -> Objects.toString(options.requestId(), ""),
+                        options.requestId() != null)
+                : newJob(options.idempotencyKey(), options.requestId()).getUnappliedState();
+    }
+
+    Call<CommitResult> startCreate(String requestId) {
+        return startMutation(
+                Request.newBuilder().setRequestId(requestId).setCreateDatabase(CreateDatabase.getDefaultInstance()),
+                CommitResult::fromResponse);
+    }
+
+    Call<CommitResult> startDrop(String requestId, boolean isForced) {
+        return startMutation(
+                Request.newBuilder()
+                        .setRequestId(requestId)
+                        .setDropDatabase(DropDatabase.newBuilder().setForce(isForced)),
+                CommitResult::fromResponse);
     }
 
     Dispatcher getDispatcher() {
@@ -328,14 +375,11 @@ public final class Database {
     }
 
     private Call<Outcome> startGetOutcome(RequestIdentity request) {
-        return startRead(
-                request.copyTo(Request.newBuilder()).setGetOutcome(GetOutcome.getDefaultInstance()),
-                Outcome::fromResponse);
+        return startRead(request.newLookupRequest(), Outcome::fromResponse);
     }
 
     private Call<Outcome> startResolve(RequestIdentity request) {
-        return startMutation(
-                request.copyTo(Request.newBuilder()).setResolve(Resolve.getDefaultInstance()), Outcome::fromResponse);
+        return startMutation(request.newResolveRequest(), Outcome::fromResponse);
     }
 
     private Call<TagInfo> startCreateTag(String tag, long version, String requestId) {

@@ -94,10 +94,24 @@ final class Dispatcher {
 
     /** {@code localFailure} is the caller's reason, if any, why the request must not be sent. */
     Call.Operation startMutationOperation(Request.Builder builder, @Nullable Response localFailure) {
-        boolean hasCallerId = !builder.getRequestId().isEmpty();
-        Request request = (hasCallerId ? builder : builder.setRequestId(generateRequestId())).build();
+        // A fence does not supersede a resolve, so that needs no log position.
+        return startMutationOperation(
+                builder, localFailure, !builder.getRequestId().isEmpty(), builder.hasResolve());
+    }
+
+    /**
+     * Starts a mutation, and gives {@code builder} a new request id if it has none.
+     *
+     * @param hasCallerId whether an earlier call may have sent the request id
+     * @param hasLogPosition whether {@code builder} has the log position from the start of its job (R10)
+     */
+    Call.Operation startMutationOperation(
+            Request.Builder builder, @Nullable Response localFailure, boolean hasCallerId, boolean hasLogPosition) {
+        Request request =
+                (builder.getRequestId().isEmpty() ? builder.setRequestId(generateRequestId()) : builder).build();
         MutationOperation operation = new MutationOperation(this, request, hasCallerId);
-        operation.start(localFailure == null ? admitCall(request, operation.getResponse()) : localFailure);
+        operation.start(
+                localFailure == null ? admitCall(request, operation.getResponse()) : localFailure, hasLogPosition);
         return operation;
     }
 

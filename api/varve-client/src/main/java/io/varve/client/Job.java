@@ -1,76 +1,266 @@
 package io.varve.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.RequestValidator;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.GetOutcome;
-import io.varve.protocol.v1.OutcomeClass;
-import io.varve.protocol.v1.Request;
-import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What is known about the key or request id under which a transaction will commit. Thread-safe. */
-final class Job {
-    private final @Nullable RequestIdentity identity;
-    private volatile @Nullable CommitReceipt existingCommit;
-
-    Job(@Nullable RequestIdentity identity) {
-        this.identity = identity;
+/**
+ * One run of a mutation that needs other steps first, such as reads, parsing or staging. A failure of such a step proves
+ * nothing about an earlier run with the same key or request id. So {@link #runSteps} throws a plain error only once it
+ * holds for the whole job (R11), and a {@link Database#resolve} of the job's identity stops a run that has begun.
+ *
+ * <pre>{@code
+ * Job job = database.newJob("clear-2027-01-08", null);
+ * job.runOnce(List.of("clear", "events"), () -> {
+ *     CommitBuilder commit = job.getDatabase().newCommit();
+ *     database.getSnapshot().listBlocks("events").forEach(block -> commit.removeBlock("events", block.getId()));
+ *     return commit.commit();
+ * });
+ * }</pre>
+ *
+ * <p>A job applies at most one mutation. One thread runs its steps, and any thread may call its getters.
+ */
+public final class Job {
+    /** Steps of a job, which send its mutation through {@link Job#getDatabase}. */
+    @FunctionalInterface
+    public interface Steps<T, E extends Exception> {
+        T run() throws E;
     }
 
-    Optional<CommitReceipt> getExistingCommit() {
-        return Optional.ofNullable(existingCommit);
+    private final JobState state;
+    private final Database database;
+
+    Job(Dispatcher dispatcher, String databaseName, @Nullable String idempotencyKey, @Nullable RequestId savedId) {
+        if (idempotencyKey != null) {
+            RequestValidator.validateName("Idempotency key", idempotencyKey);
+        }
+        // A new id is issued at its first use, so that a long run does not outlast the ledger retention.
+        state = new JobState(
+                Objects.toString(idempotencyKey, ""),
+                savedId == null ? Suppliers.memoize(dispatcher::generateRequestId) : savedId::toString,
+                savedId != null);
+        database = new Database(dispatcher, databaseName, this);
     }
 
-    /** Looks for an earlier commit. A failed lookup costs only uploads, because the commit checks again. */
-    CompletableFuture<Void> lookUpCommit(CompositeOperation operation) {
-        return identity == null
-                ? CompletableFuture.completedFuture(null)
-                : operation
-                        .sendRead(identity.copyTo(Request.newBuilder()).setGetOutcome(GetOutcome.getDefaultInstance()))
-                        .thenAccept(this::recordOutcome);
+    /** Returns a handle whose commit, restore, tag change, expiry or transaction is this job's mutation. */
+    public Database getDatabase() {
+        return database;
+    }
+
+    /** Returns the identity of every attempt of this run. It has a new request id if the caller saved none. */
+    public RequestIdentity getIdentity() {
+        return state.getIdentity("");
+    }
+
+    /** Returns whether the job has a key or a saved request id, so that running it again is safe. */
+    public boolean isRepeatable() {
+        return state.isRepeatable();
+    }
+
+    /** Returns false only with proof that the job has had no effect, and that nothing sent so far will have one. */
+    public boolean mayHaveEffect() {
+        return state.mayHaveEffect();
+    }
+
+    /** Returns the result of the job's mutation, once this run has applied or found it. */
+    public Optional<CommitResult> getCommit() {
+        return state.getCommit().map(CommitResult::fromResponse);
+    }
+
+    /** Returns the values that the run that committed gave to {@link #setResult}. */
+    public List<Long> getResult() {
+        return state.getCommit()
+                .map(commit -> commit.getReceipt().getJob().getResultList())
+                .orElse(List.of());
+    }
+
+    /** Makes a later run with equal {@code arguments} return this run's result, even if it computes another mutation. */
+    public void setArguments(List<String> arguments) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        arguments.forEach(argument -> hasher.putInt(argument.length()).putUnencodedChars(argument));
+        ByteString digest = ByteString.copyFrom(hasher.hash().asBytes(), 0, BlockCodec.HASH_BYTES);
+        state.updateContext(context -> context.getSummaryBuilder().setArgumentsDigest(digest));
+    }
+
+    /** Stores up to 8 {@code values}, such as a row count, with the next commit attempt of a job that has arguments. */
+    public void setResult(List<Long> values) {
+        state.updateContext(context -> context.getSummaryBuilder().clearResult().addAllResult(values));
     }
 
     /**
-     * Rule R11 for a step before the commit: a plain error must also hold for other workers' runs of the job. Returns
-     * {@code response} as a plain error once they are fenced, {@code ALREADY_COMMITTED}, or an uncertain outcome.
+     * Lets the steps catch a {@link VersionConflictException} or a missing block, and commit again under the same
+     * identity. The job needs arguments, because a delayed copy of the first attempt may still commit it.
      */
-    CompletableFuture<Response> resolveFailure(CompositeOperation operation, Response response) {
-        if (identity == null || !response.hasFailure() || response.getFailure().hasExistingCommit()) {
-            return CompletableFuture.completedFuture(response);
-        }
-        Failure failure = response.getFailure();
-        return operation
-                .sendMutation(identity.copyTo(Request.newBuilder()).setResolve(Resolve.getDefaultInstance()))
-                .thenApply(resolution -> Failures.newResponse(describeResolution(failure, resolution)));
+    public void enableConflictRetries() {
+        checkState(state.getContext().hasSummary(), "The job has no arguments; call setArguments or runOnce first");
+        state.updateContext(context -> context.setRetriesConflicts(true));
     }
 
-    private Failure.Builder describeResolution(Failure failure, Response resolution) {
-        recordOutcome(resolution);
-        CommitReceipt receipt = existingCommit;
-        if (receipt != null) {
-            return Failures.newFailure(
-                            FailureCode.ALREADY_COMMITTED,
-                            failure.getMessage() + "; the " + identity + " was committed as version "
-                                    + receipt.getVersion())
-                    .setExistingCommit(receipt);
-        }
-        return resolution.hasFailure()
-                ? failure.toBuilder()
-                        .setOutcomeClass(OutcomeClass.UNCERTAIN)
-                        .setMessage(failure.getMessage() + "; resolving the commit then failed: "
-                                + resolution.getFailure().getMessage())
-                : failure.toBuilder().setOutcomeClass(OutcomeClass.REFUSED);
+    /** Creates the job's database. See {@link VarveClient#createDatabase}. */
+    public CommitResult createDatabase() {
+        return database.startCreate("").awaitResult();
     }
 
-    private void recordOutcome(Response response) {
-        Response recorded = response.getOutcome().getResponse();
-        if (recorded.hasReceipt()) {
-            existingCommit = recorded.getReceipt();
+    /** Drops the job's database. See {@link VarveClient#dropDatabase} and {@link VarveClient#forceDropDatabase}. */
+    public CommitResult dropDatabase(boolean isForced) {
+        return database.startDrop("", isForced).awaitResult();
+    }
+
+    /**
+     * Begins the run, unless it has begun, and returns the commit that already holds its key or request id. Call it before
+     * any slow step: a later resolve of the key then prevents this run's commit. It sends nothing for a job that is not
+     * repeatable.
+     */
+    public Optional<CommitResult> beginRun() {
+        return runSteps(() -> {
+            try {
+                return CompositeOperation.startCall(
+                                database, this::getIdentity, state::beginRun, response -> getCommit())
+                        .awaitResult();
+            } catch (UnavailableException e) {
+                // A resolve would only wait for the same timeout again.
+                throw newUncertainException(e);
+            }
+        });
+    }
+
+    /**
+     * Runs {@code steps}, unless the job has committed with equal {@code arguments}. If they send no mutation, a repeatable
+     * job is recorded as committed without a new version, so that a later run changes nothing either. In a nested call,
+     * the outer call's arguments count.
+     *
+     * @return the job's commit, or empty if the job is not repeatable and the steps sent no mutation
+     */
+    public <E extends Exception> Optional<CommitResult> runOnce(List<String> arguments, Steps<?, E> steps) throws E {
+        if (!getUnappliedState().getContext().hasSummary()) {
+            setArguments(arguments);
         }
+        if (beginRun().isPresent() && isReplay()) {
+            return getCommit();
+        }
+        return runSteps(() -> {
+            Object unused = steps.run();
+            if (mayHaveEffect() && !state.hasSuccessfulAttempt()) {
+                setResult(List.of());
+                database.newCommit().commit();
+            }
+            return getCommit();
+        });
+    }
+
+    /**
+     * Runs {@code steps}. If they fail, it resolves the job where that is needed, and then throws their exception if the job
+     * had no effect. An {@link IllegalArgumentException} does not cancel the request id or other runs.
+     *
+     * @throws AlreadyCommittedException if they fail and the job has committed
+     * @throws UncertainOutcomeException if they fail and the job may have taken effect. It names {@link #getIdentity}
+     */
+    public <T, E extends Exception> T runSteps(Steps<T, E> steps) throws E {
+        try {
+            return steps.run();
+        } catch (AlreadyCommittedException | RequestIdReusedException e) {
+            throw e;
+        } catch (UncertainOutcomeException e) {
+            // A step such as the begin of a transaction can be uncertain although the job is not.
+            throw mayHaveEffect()
+                    ? e
+                    : addCause(RejectedException.fromFailure(describeError(e, "Nothing was committed: ")), e);
+        } catch (Exception e) {
+            requireNoEffect(e);
+            throw e;
+        }
+    }
+
+    /** Returns the state for a new attempt. After a success, that would only be a replay of the first mutation. */
+    JobState getUnappliedState() {
+        checkState(
+                !state.hasSuccessfulAttempt(),
+                "The %s has applied its mutation; call newJob for another",
+                getIdentity());
+        return state;
+    }
+
+    /** A commit without arguments is not a replay yet, because only the leader can compare its content. */
+    private boolean isReplay() {
+        CommitReceipt receipt = state.getCommit().orElseThrow().getReceipt();
+        if (!receipt.hasJob()) {
+            return false;
+        }
+        if (!state.isDatabaseDropped()
+                && receipt.getJob()
+                        .getArgumentsDigest()
+                        .equals(state.getContext().getSummary().getArgumentsDigest())) {
+            return true;
+        }
+        String key = getIdentity().idempotencyKey();
+        String message = "%s was committed as version %d %s"
+                .formatted(
+                        key == null ? "Request id " + getIdentity().requestId() : "Idempotency key '" + key + "'",
+                        receipt.getVersion(),
+                        state.isDatabaseDropped() ? "before the database was dropped" : "with other arguments");
+        FailureCode code = key == null ? FailureCode.REQUEST_ID_REUSED : FailureCode.ALREADY_COMMITTED;
+        throw OutcomeClassifier.newException(
+                database.getName(),
+                this::getIdentity,
+                Failures.newFailure(code, message).setExistingCommit(receipt).build());
+    }
+
+    /** Returns if {@code error} may be reported as it is, and otherwise throws the exception that states the outcome. */
+    private void requireNoEffect(Exception error) {
+        boolean isUsageError = error instanceof IllegalArgumentException
+                && state.getAttemptCount() == 0
+                && getCommit().isEmpty();
+        if (!mayHaveEffect() || isUsageError) {
+            return;
+        }
+        Response failure = Failures.newResponse(describeError(error, ""));
+        try {
+            CompositeOperation.startCall(
+                            database,
+                            this::getIdentity,
+                            operation -> state.resolveFailure(operation, failure, ""),
+                            response -> response)
+                    .awaitResult();
+        } catch (VarveException outcome) {
+            if (!(outcome instanceof RejectedException)) {
+                throw addCause(outcome, error);
+            }
+        }
+    }
+
+    private VarveException newUncertainException(Exception cause) {
+        return addCause(
+                new UncertainOutcomeException(database.getName(), getIdentity(), describeError(cause, "")), cause);
+    }
+
+    /** The outcome class is {@code UNCERTAIN}. */
+    private static Failure describeError(Exception error, String messagePrefix) {
+        return Failure.newBuilder()
+                .setCode(
+                        error instanceof VarveException failure && failure.getCode() != FailureCode.UNRECOGNIZED
+                                ? failure.getCode()
+                                : FailureCode.INTERNAL)
+                .setMessage(messagePrefix + Objects.requireNonNullElseGet(error.getMessage(), error::toString))
+                .build();
+    }
+
+    private static VarveException addCause(VarveException exception, Exception cause) {
+        exception.initCause(cause);
+        return exception;
     }
 }

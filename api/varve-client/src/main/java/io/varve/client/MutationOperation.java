@@ -2,7 +2,6 @@ package io.varve.client;
 
 import io.varve.client.OutcomeClassifier.Verdict;
 import io.varve.protocol.Failures;
-import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
@@ -36,11 +35,16 @@ final class MutationOperation implements Call.Operation, Poller.Task {
         deadlineNanos = dispatcher.computeDeadline();
     }
 
-    /** Starts the call. {@code localFailure} is the reason, if any, why the request must not be sent. */
-    void start(@Nullable Response localFailure) {
+    /**
+     * Starts the call.
+     *
+     * @param localFailure the reason, if any, why the request must not be sent
+     * @param hasLogPosition whether the request has the log position from the start of its job
+     */
+    void start(@Nullable Response localFailure, boolean hasLogPosition) {
         if (localFailure != null) {
             handleResponse(localFailure, false);
-        } else if (hasKey) {
+        } else if (hasKey && !hasLogPosition) {
             dispatcher.getPoller().addTask(this);
             dispatcher.fetchLogPosition(request.getDatabase()).thenAccept(this::handleLogPosition);
         } else if (dispatcher.hasConnected()) {
@@ -92,7 +96,7 @@ final class MutationOperation implements Call.Operation, Poller.Task {
     private void handleResponse(Response lastResponse, boolean hasUncertainAttempt) {
         Verdict verdict = OutcomeClassifier.classifyResponse(lastResponse, hasKey, hasCallerId, hasUncertainAttempt);
         switch (verdict) {
-            case SUCCEEDED, REJECTED, IDENTITY_REUSED -> complete(lastResponse);
+            case SUCCEEDED, REJECTED, RETRYABLE_CONFLICT, IDENTITY_REUSED -> complete(lastResponse);
             case KEY_UNRESOLVED -> resolveKey(lastResponse);
             case UNCERTAIN -> completeAsUncertain(lastResponse.getFailure());
         }
@@ -104,7 +108,9 @@ final class MutationOperation implements Call.Operation, Poller.Task {
                 .setDatabase(request.getDatabase())
                 .setRequestId(dispatcher.generateRequestId())
                 .setIdempotencyKey(request.getIdempotencyKey())
-                .setResolve(Resolve.getDefaultInstance())
+                .setLogPosition(request.getLogPosition())
+                .setResolve(Resolve.newBuilder()
+                        .setExemptOwner(request.getCommit().getTransaction().getOwner()))
                 .build();
         if (Dispatcher.findViolation(resolve) != null) {
             // No commit can exist under an invalid database name.
@@ -112,30 +118,17 @@ final class MutationOperation implements Call.Operation, Poller.Task {
             return;
         }
         runStep(resolve, (resolution, hasUncertainAttempt) -> {
-            switch (resolution.getOutcome().getState()) {
-                case REFUSED, CANCELLED -> complete(rejection);
-                case COMMITTED ->
-                    reportCommittedKey(
-                            rejection.getFailure(),
-                            resolution.getOutcome().getResponse().getReceipt());
-                default ->
-                    completeAsUncertain(resolution.getFailure().toBuilder()
-                            .setMessage(rejection.getFailure().getMessage() + "; resolving the key then failed: "
-                                    + resolution.getFailure().getMessage())
-                            .build());
+            Failure failure = OutcomeClassifier.applyResolution(rejection.getFailure(), resolution);
+            if (failure.hasExistingCommit() && rejection.getFailure().getOutcomeClass() != OutcomeClass.INVALID) {
+                compareWithCommit();
+            } else {
+                complete(Failures.newResponse(failure));
             }
         });
     }
 
-    private void reportCommittedKey(Failure rejection, CommitReceipt receipt) {
-        if (rejection.getOutcomeClass() == OutcomeClass.INVALID) {
-            String message = "Idempotency key '%s' was committed as version %d, and this request is invalid: %s"
-                    .formatted(request.getIdempotencyKey(), receipt.getVersion(), rejection.getMessage());
-            complete(Failures.newResponse(
-                    Failures.newFailure(FailureCode.ALREADY_COMMITTED, message).setExistingCommit(receipt)));
-            return;
-        }
-        // Only the leader can compare the content (R10, step 1).
+    /** Only the leader can compare the content (R10, step 1). */
+    private void compareWithCommit() {
         runStep(request, (comparison, hasUncertainAttempt) -> {
             if (!comparison.hasFailure() || Failures.hasCode(comparison, FailureCode.ALREADY_COMMITTED)) {
                 complete(comparison);
@@ -211,13 +204,7 @@ final class MutationOperation implements Call.Operation, Poller.Task {
 
     @Override
     public VarveException toException(Failure failure) {
-        return switch (failure.getOutcomeClass()) {
-            case REFUSED, INVALID, NOT_ADMITTED -> RejectedException.fromFailure(failure);
-            case IDENTITY_REUSED ->
-                failure.getCode() == FailureCode.ALREADY_COMMITTED
-                        ? new AlreadyCommittedException(failure)
-                        : new RequestIdReusedException(failure);
-            case UNCERTAIN, UNRECOGNIZED -> new UncertainOutcomeException(request, failure);
-        };
+        return OutcomeClassifier.newException(
+                request.getDatabase(), () -> RequestIdentity.fromRequest(request), failure);
     }
 }

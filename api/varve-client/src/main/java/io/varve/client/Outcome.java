@@ -8,7 +8,8 @@ import java.util.Optional;
  * What the ledger records about a mutation.
  *
  * @param commit the version that a committed mutation made
- * @param refusal the error of a refused mutation
+ * @param refusal the error of a refused mutation, or {@link NotFoundException} for a request id that was cancelled
+ *     in a database that has never existed
  */
 public record Outcome(State state, Optional<CommitResult> commit, Optional<RejectedException> refusal) {
     /** Whether the mutation took effect. */
@@ -18,7 +19,10 @@ public record Outcome(State state, Optional<CommitResult> commit, Optional<Rejec
         COMMITTED,
         /** The leader refused the request. It had no effect and never will. */
         REFUSED,
-        /** The request id was cancelled or the key was fenced. No earlier attempt had an effect or ever will. */
+        /**
+         * The request id was cancelled, the key fenced or the transaction ended. No run that began before that had an
+         * effect or ever will.
+         */
         CANCELLED
     }
 
@@ -28,7 +32,7 @@ public record Outcome(State state, Optional<CommitResult> commit, Optional<Rejec
         return new Outcome(
                 State.valueOf(report.getState().name()),
                 recorded.hasReceipt()
-                        ? Optional.of(CommitResult.fromReceipt(recorded.getReceipt(), true))
+                        ? Optional.of(CommitResult.fromReceipt(recorded.getReceipt(), true, recorded.getUndone()))
                         : Optional.empty(),
                 recorded.hasFailure()
                         ? Optional.of(RejectedException.fromFailure(recorded.getFailure()))

@@ -1,9 +1,15 @@
 package io.varve.client;
 
+import io.varve.protocol.Failures;
+import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Response;
+import java.util.function.Supplier;
 
-/** Rule R11: decides what the last response of a mutation proves. */
+/** Rule R11: decides what the responses to a mutation and to the resolve of its identity prove. */
 final class OutcomeClassifier {
     enum Verdict {
         SUCCEEDED,
@@ -11,6 +17,8 @@ final class OutcomeClassifier {
         REJECTED,
         /** This request had no effect, but another call with its key may have. Only resolving the key can tell. */
         KEY_UNRESOLVED,
+        /** The {@link Job} of the request commits again, or resolves its identity before it fails. */
+        RETRYABLE_CONFLICT,
         IDENTITY_REUSED,
         UNCERTAIN
     }
@@ -31,6 +39,9 @@ final class OutcomeClassifier {
             return Verdict.SUCCEEDED;
         }
         Failure failure = response.getFailure();
+        if (Failures.isUnrecordedConflict(failure)) {
+            return Verdict.RETRYABLE_CONFLICT;
+        }
         // An earlier process may have sent the caller's id or key.
         boolean isUncertain = hasKey || hasCallerId || hasUncertainAttempt;
         // The refusal of a caller's id may be older than this call, and so may its fence.
@@ -44,6 +55,51 @@ final class OutcomeClassifier {
             case NOT_ADMITTED -> isUncertain ? Verdict.UNCERTAIN : Verdict.REJECTED;
             case IDENTITY_REUSED -> Verdict.IDENTITY_REUSED;
             case UNCERTAIN, UNRECOGNIZED -> Verdict.UNCERTAIN;
+        };
+    }
+
+    /**
+     * Returns what {@code failure} means for all runs of a job, given the response to a resolve of its identity: a plain
+     * error, {@code ALREADY_COMMITTED}, or an uncertain outcome.
+     */
+    static Failure applyResolution(Failure failure, Response resolution) {
+        OutcomeReport report = resolution.getOutcome();
+        if (report.getResponse().hasReceipt()) {
+            CommitReceipt receipt = report.getResponse().getReceipt();
+            String message = "The job was committed as version %d, but this run of it failed: %s"
+                    .formatted(receipt.getVersion(), failure.getMessage());
+            return Failures.newFailure(FailureCode.ALREADY_COMMITTED, message)
+                    .setExistingCommit(receipt)
+                    .build();
+        }
+        // No commit exists under a database name that is invalid or has never been used.
+        boolean isFinal = report.getState() == OutcomeReport.State.REFUSED
+                || report.getState() == OutcomeReport.State.CANCELLED
+                || Failures.hasCode(resolution, FailureCode.DATABASE_NOT_FOUND)
+                || Failures.hasCode(resolution, FailureCode.INVALID_ARGUMENT);
+        return isFinal
+                ? reclassifyFailure(failure, OutcomeClass.REFUSED)
+                : failure.toBuilder()
+                        .setOutcomeClass(OutcomeClass.UNCERTAIN)
+                        .setCodeValue(resolution.getFailure().getCodeValue())
+                        .setMessage(failure.getMessage() + "; resolving the job then failed: "
+                                + resolution.getFailure().getMessage())
+                        .build();
+    }
+
+    static Failure reclassifyFailure(Failure failure, OutcomeClass outcomeClass) {
+        return failure.toBuilder().setOutcomeClass(outcomeClass).build();
+    }
+
+    /** Returns the exception for {@code failure}, whose outcome class must cover every attempt of {@code identity}. */
+    static VarveException newException(String database, Supplier<RequestIdentity> identity, Failure failure) {
+        return switch (failure.getOutcomeClass()) {
+            case REFUSED, INVALID, NOT_ADMITTED -> RejectedException.fromFailure(failure);
+            case IDENTITY_REUSED ->
+                failure.getCode() == FailureCode.ALREADY_COMMITTED
+                        ? new AlreadyCommittedException(failure)
+                        : new RequestIdReusedException(failure);
+            case UNCERTAIN, UNRECOGNIZED -> new UncertainOutcomeException(database, identity.get(), failure);
         };
     }
 }

@@ -30,22 +30,7 @@ final class ReadOperation implements Call.Operation {
     public VarveException toException(Failure failure) {
         // A lookup below the ledger horizon says nothing about the mutation that it names (R8).
         return failure.getCode() == FailureCode.LEDGER_EXPIRED
-                ? new UncertainOutcomeException(identifySubject(), failure)
+                ? new UncertainOutcomeException(request.getDatabase(), RequestIdentity.fromRequest(request), failure)
                 : RejectedException.fromFailure(failure);
-    }
-
-    /** A transaction's id is the id of the request that began it. */
-    private Request identifySubject() {
-        return switch (request.getOperationCase()) {
-            case GET_TRANSACTION ->
-                request.toBuilder()
-                        .setRequestId(request.getGetTransaction().getId())
-                        .build();
-            case LIST_BATCHES ->
-                request.toBuilder()
-                        .setRequestId(request.getListBatches().getTransactionId())
-                        .build();
-            default -> request;
-        };
     }
 }

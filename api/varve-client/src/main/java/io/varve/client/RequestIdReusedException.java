@@ -16,6 +16,6 @@ public final class RequestIdReusedException extends VarveException {
 
     /** Returns the commit that the earlier mutation made, if any. */
     public Optional<CommitResult> getExistingCommit() {
-        return Optional.ofNullable(receipt).map(existing -> CommitResult.fromReceipt(existing, true));
+        return Optional.ofNullable(receipt).map(CommitResult::fromExistingCommit);
     }
 }

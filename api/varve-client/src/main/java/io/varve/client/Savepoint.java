@@ -45,6 +45,8 @@ public final class Savepoint {
                             .setStagedBlockCount(previous.getStagedBlockCount() + change.getAddedBlocksCount())
                             .setStagedDigest(
                                     BlockCodec.extendDigest(previous.getStagedDigest(), change.getAddedBlocksList()))
+                            .setStagedMetadataDigest(BlockCodec.extendMetadataDigest(
+                                    previous.getStagedMetadataDigest(), change.getAddedBlocksList()))
                             .build());
         }
         return new Savepoint(batchCount + 1, extended);

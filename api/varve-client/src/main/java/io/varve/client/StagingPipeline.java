@@ -21,7 +21,7 @@ final class StagingPipeline {
     private static final long MIN_BATCH_COST_BYTES = 512 << 10;
 
     private final Database database;
-    private final Job job;
+    private final JobState job;
     private final AtomicReference<Response> status = new AtomicReference<>(Response.getDefaultInstance());
 
     // Guarded by this.
@@ -30,7 +30,7 @@ final class StagingPipeline {
     private CompletableFuture<Savepoint> summary;
     private CompletableFuture<Void> lastGrant = CompletableFuture.completedFuture(null);
 
-    StagingPipeline(Database database, Job job, Savepoint start) {
+    StagingPipeline(Database database, JobState job, Savepoint start) {
         this.database = database;
         this.job = job;
         this.batchCount = start.getBatchCount();

@@ -16,11 +16,12 @@ import io.varve.protocol.v1.TransactionDescriptor;
 import io.varve.protocol.v1.TransactionHandle;
 import java.time.Duration;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stages any amount of data in bounded memory, and commits it as one version. Readers see none of it before that. The
@@ -45,8 +46,7 @@ public final class Transaction implements AutoCloseable {
     }
 
     private final Database database;
-    private final TransactionOptions options;
-    private final Job job;
+    private final JobState job;
     private final TransactionDescriptor descriptor;
     private final LeaseRenewer renewer;
 
@@ -55,13 +55,16 @@ public final class Transaction implements AutoCloseable {
     private StagingPipeline pipeline;
     private TransactionHandle handle;
     private Phase phase = Phase.OPEN;
-    private @Nullable VarveException uncertainCommit;
+    /** Covers every commit attempt so far. */
+    private RequestIdentity identity;
 
-    Transaction(Database database, TransactionOptions options, Job job, TransactionDescriptor descriptor) {
+    private boolean hasCommitAttempt;
+
+    Transaction(Database database, JobState job, TransactionDescriptor descriptor) {
         this.database = database;
-        this.options = options;
         this.job = job;
         this.descriptor = descriptor;
+        identity = job.getIdentity(descriptor.getId());
         handle = TransactionHandle.newBuilder()
                 .setId(descriptor.getId())
                 .setOwner(descriptor.getOwner())
@@ -91,7 +94,7 @@ public final class Transaction implements AutoCloseable {
      * stop. If it continues, its blocks are hashed and not uploaded, and the commit compares them with that commit's.
      */
     public Optional<CommitResult> getExistingCommit() {
-        return job.getExistingCommit().map(receipt -> CommitResult.fromReceipt(receipt, true));
+        return job.getExistingCommit().map(CommitResult::fromResponse);
     }
 
     /** Appends a copy of {@code content} to {@code table}. It blocks only while too many bytes are in flight. */
@@ -147,25 +150,21 @@ public final class Transaction implements AutoCloseable {
 
     /** Renews the lease now, and returns the state on the cluster. The lease runs from no earlier than this call. */
     public TransactionInfo renew() {
-        return database.startMutation(renewer.newRequest(), TransactionInfo::fromResponse)
-                .awaitResult();
+        return startStep(renewer.newRequest()).awaitResult();
     }
 
     public CompletableFuture<TransactionInfo> renewAsync() {
-        return database.startMutation(renewer.newRequest(), TransactionInfo::fromResponse)
-                .toFuture();
+        return startStep(renewer.newRequest()).toFuture();
     }
 
     /**
      * Returns a builder that commits the staged blocks together with its own changes and preconditions. A refused
-     * commit leaves the transaction open. An uncertain one may be repeated: a transaction commits at most once.
+     * commit leaves the transaction open. An uncertain one may be repeated: a transaction commits at most once. Resolving
+     * the identity of any of its exceptions reports that commit, or aborts the transaction.
      */
     public CommitBuilder newCommit() {
-        CommitBuilder builder = new CommitBuilder(request -> CompositeOperation.startCall(
-                database, operation -> runCommit(operation, request), CommitResult::fromResponse));
-        Optional.ofNullable(options.idempotencyKey()).ifPresent(builder::idempotencyKey);
-        Optional.ofNullable(options.requestId()).ifPresent(builder::requestId);
-        return builder;
+        return new CommitBuilder(
+                request -> startCall(operation -> runCommit(operation, request), CommitResult::fromResponse));
     }
 
     /** Commits the staged blocks without a precondition. It throws what {@link CommitBuilder#commit} does. */
@@ -233,30 +232,31 @@ public final class Transaction implements AutoCloseable {
     private <T> Call<T> startWait(StagingPipeline current, CompletableFuture<T> result) {
         UnaryOperator<Response> ignoreIfCommitted = status ->
                 job.getExistingCommit().isPresent() && result.isDone() ? Response.getDefaultInstance() : status;
-        return CompositeOperation.startCall(
-                database,
+        return startCall(
                 operation -> operation
-                        .awaitResponse(result.thenApply(ignored -> current.getStatus()), this::describeStagingFailure)
+                        .awaitResponse(result.thenApply(ignored -> current.getStatus()))
                         .thenApply(current::recordStatus)
                         .thenApply(ignoreIfCommitted)
-                        .thenCompose(status -> job.resolveFailure(operation, status))
+                        .thenCompose(status -> job.resolveFailure(operation, classifyStagingStatus(status), getOwner()))
                         .thenApply(ignoreIfCommitted),
                 response -> result.join());
     }
 
     /** A batch without an answer is a plain error too, because this object never commits it. */
-    private VarveException describeStagingFailure(Failure failure) {
-        return switch (failure.getCode()) {
-            case ALREADY_COMMITTED -> new AlreadyCommittedException(failure);
-            case LEDGER_EXPIRED ->
-                new UncertainOutcomeException(
-                        Request.newBuilder()
-                                .setDatabase(database.getName())
-                                .setRequestId(getId())
-                                .build(),
-                        failure);
-            default -> RejectedException.fromFailure(failure);
-        };
+    private static Response classifyStagingStatus(Response status) {
+        Failure failure = status.getFailure();
+        return !status.hasFailure() || failure.hasExistingCommit() || failure.getCode() == FailureCode.LEDGER_EXPIRED
+                ? status
+                : Failures.newResponse(OutcomeClassifier.reclassifyFailure(failure, OutcomeClass.REFUSED));
+    }
+
+    private <T> Call<T> startCall(
+            Function<CompositeOperation, CompletableFuture<Response>> steps, Function<Response, T> decoder) {
+        return CompositeOperation.startCall(database, this::getIdentity, steps, decoder);
+    }
+
+    private Call<TransactionInfo> startStep(Request.Builder request) {
+        return startCall(operation -> operation.sendMutation(request), TransactionInfo::fromResponse);
     }
 
     private Call<Void> startRollback(Savepoint savepoint) {
@@ -266,7 +266,7 @@ public final class Transaction implements AutoCloseable {
                     "The savepoint after %s batches was rolled back or belongs to another transaction",
                     savepoint.getBatchCount());
         }
-        return CompositeOperation.startCall(database, operation -> runRollback(operation, savepoint), response -> null);
+        return startCall(operation -> runRollback(operation, savepoint), response -> null);
     }
 
     /** Does not wait for the batches in flight, because the rollback fences them. */
@@ -297,42 +297,46 @@ public final class Transaction implements AutoCloseable {
         synchronized (this) {
             current = endOpenBatch();
             request.getCommitBuilder().setTransaction(enterPhase(Phase.COMMITTING));
+            recordIdentity(request);
         }
         CompletableFuture<Savepoint> summary = current.awaitBatches();
         return operation
-                .awaitResponse(
-                        summary.thenApply(ignored -> Response.getDefaultInstance()), this::describeStagingFailure)
+                .awaitResponse(summary.thenApply(ignored -> Response.getDefaultInstance()))
                 .thenCompose(waitResult -> {
                     // After an abort the mutation is classified, and not sent.
                     if (!waitResult.hasFailure()) {
                         current.getCommittableSummary().copyTo(request.getCommitBuilder());
                     }
-                    return operation.sendMutation(request);
+                    return job.sendAttempt(operation, request);
                 })
-                .thenApply(response -> finishCommit(operation, response, current.getStatus()));
+                .thenApply(response -> finishCommit(response, current.getStatus()));
     }
 
-    private Response finishCommit(CompositeOperation operation, Response response, Response stagingStatus) {
+    private Response finishCommit(Response response, Response stagingStatus) {
         if (!response.hasFailure()) {
             renewer.stop();
             leavePhase(response.getReplayed() ? Phase.REPLAYED : Phase.CLOSED);
             return response;
         }
-        trackUncertainty(operation, response.getFailure());
         leavePhase(Phase.OPEN);
         return Failures.hasCode(response, FailureCode.JOURNAL_MISMATCH) && stagingStatus.hasFailure()
                 ? Failures.newResponse(stagingStatus.getFailure().toBuilder().setOutcomeClass(OutcomeClass.REFUSED))
                 : response;
     }
 
-    /** Only a refusal fences earlier commits, so any other plain error would hide that one may have succeeded (R11). */
-    private synchronized void trackUncertainty(CompositeOperation operation, Failure failure) {
-        switch (failure.getOutcomeClass()) {
-            case UNCERTAIN, UNRECOGNIZED -> uncertainCommit = operation.toException(failure);
-            case REFUSED -> uncertainCommit = null;
-            case NOT_ADMITTED, INVALID -> Optional.ofNullable(uncertainCommit).ifPresent(operation::setException);
-            case IDENTITY_REUSED -> {}
-        }
+    private synchronized RequestIdentity getIdentity() {
+        return identity;
+    }
+
+    /** The identity has the caller's request id only if all attempts had it, so that the id alone covers them too. */
+    private synchronized void recordIdentity(Request.Builder request) {
+        String requestId = job.selectRequestId(request);
+        String key = job.selectIdempotencyKey(request);
+        identity = RequestIdentity.fromFields(
+                !hasCommitAttempt || requestId.equals(String.valueOf(identity.requestId())) ? requestId : "",
+                key.isEmpty() ? Objects.toString(identity.idempotencyKey(), "") : key,
+                getId());
+        hasCommitAttempt = true;
     }
 
     private Call<TransactionInfo> startAbort() {
@@ -342,7 +346,7 @@ public final class Transaction implements AutoCloseable {
                 .getTransactionBuilder()
                 .setId(getId())
                 .setOwner(getOwner());
-        return database.startMutation(request, TransactionInfo::fromResponse);
+        return startStep(request);
     }
 
     private synchronized StagingPipeline getOpenPipeline() {

@@ -9,6 +9,7 @@ import io.varve.protocol.v1.ListBatches;
 import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,54 +17,62 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one call that begins or resumes a transaction. */
 final class TransactionOpener {
     private final Database database;
-    private final TransactionOptions options;
-    private final Job job;
+    private final JobState job;
+    private final Duration lease;
     private volatile @Nullable Transaction transaction;
 
     TransactionOpener(Database database, TransactionOptions options) {
         this.database = database;
-        this.options = options;
-        this.job = new Job(options.getCommitIdentity());
+        this.job = database.selectJobState(options);
+        this.lease = options.lease();
     }
 
     Call<Transaction> startBegin() {
-        BeginTransaction.Builder begin =
-                BeginTransaction.newBuilder().setLeaseMs((int) options.lease().toMillis());
-        return startCall(
-                operation -> acquireOwnership(operation, Request.newBuilder().setBeginTransaction(begin)));
+        String id = database.getDispatcher().generateRequestId();
+        Request.Builder request = Request.newBuilder()
+                .setRequestId(id)
+                .setBeginTransaction(BeginTransaction.newBuilder().setLeaseMs((int) lease.toMillis()));
+        return startCall(id, operation -> acquireOwnership(operation, request));
     }
 
     Call<Transaction> startResume(String id, String replacedOwner) {
         Request.Builder request = Request.newBuilder();
         request.getResumeTransactionBuilder().getTransactionBuilder().setId(id).setOwner(replacedOwner);
-        return startCall(operation -> acquireOwnership(operation, request)
-                .thenCompose(response -> response.hasFailure()
-                        ? CompletableFuture.completedFuture(response)
-                        : recoverJournal(operation, new Savepoint())));
+        return startCall(
+                id,
+                operation -> acquireOwnership(operation, request)
+                        .thenCompose(response -> response.hasFailure()
+                                ? CompletableFuture.completedFuture(response)
+                                : recoverJournal(operation, new Savepoint())));
     }
 
-    private Call<Transaction> startCall(Function<CompositeOperation, CompletableFuture<Response>> steps) {
+    private Call<Transaction> startCall(String id, Function<CompositeOperation, CompletableFuture<Response>> steps) {
         return CompositeOperation.startCall(
                 database,
-                operation -> steps.apply(operation)
-                        .thenCombine(job.lookUpCommit(operation), (response, ignored) -> response)
+                () -> job.getIdentity(id),
+                operation -> job.beginRun(operation)
+                        .thenCompose(lookup -> lookup.hasFailure()
+                                ? CompletableFuture.completedFuture(lookup)
+                                : steps.apply(operation))
                         .thenCompose(response -> {
                             Transaction opened = transaction;
                             if (response.hasFailure() && opened != null) {
                                 opened.detach();
                             }
-                            return job.resolveFailure(operation, response);
+                            return job.resolveFailure(operation, response, "");
                         }),
                 response -> requireNonNull(transaction));
     }
 
     private CompletableFuture<Response> acquireOwnership(CompositeOperation operation, Request.Builder request) {
-        return operation.sendMutation(request).thenApply(response -> {
-            if (!response.hasFailure()) {
-                transaction = new Transaction(database, options, job, response.getTransaction());
-            }
-            return response;
-        });
+        return operation
+                .sendMutation(request, /* hasCallerId= */ false, /* hasLogPosition= */ false)
+                .thenApply(response -> {
+                    if (!response.hasFailure()) {
+                        transaction = new Transaction(database, job, response.getTransaction());
+                    }
+                    return response;
+                });
     }
 
     /** Keeps the batches before the first gap, which pipelining may have left, and rolls back the others. */

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The settings of a {@link Transaction}.
  *
  * @param lease how long the transaction outlives its last renewal, from one second to one hour
- * @param idempotencyKey the key of the commit. Naming it here lets a re-run of a committed job skip its uploads, and
- *     makes a {@link RejectedException} from beginning or staging hold for the whole job
+ * @param idempotencyKey the key of the commit. Naming it here lets a re-run of a committed job skip its uploads,
+ *     lets a resolve of the key stop this run, and makes a {@link RejectedException} from beginning or staging hold for the
+ *     whole job
  * @param requestId the caller's id for the commit, with the same effects
  */
 public record TransactionOptions(
@@ -45,10 +46,5 @@ public record TransactionOptions(
 
     public TransactionOptions withRequestId(@Nullable RequestId value) {
         return new TransactionOptions(lease, idempotencyKey, value);
-    }
-
-    @Nullable
-    RequestIdentity getCommitIdentity() {
-        return idempotencyKey == null && requestId == null ? null : new RequestIdentity(requestId, idempotencyKey);
     }
 }

@@ -14,10 +14,7 @@ import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
-import io.varve.protocol.v1.CreateDatabase;
-import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.ListDatabases;
-import io.varve.protocol.v1.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,60 +60,60 @@ public final class VarveClient implements AutoCloseable {
 
     /** Returns a handle without checking that the database exists. */
     public Database getDatabase(String name) {
-        return new Database(dispatcher, name);
+        return new Database(dispatcher, name, null);
     }
 
     /** Creates an empty database, or throws {@link RejectedException} with the code {@code DATABASE_EXISTS}. */
     public CommitResult createDatabase(String name) {
-        return startCreate(name, "").awaitResult();
+        return getDatabase(name).startCreate("").awaitResult();
     }
 
     /** Creates a database under a request id that the caller saved. */
     public CommitResult createDatabase(String name, RequestId requestId) {
-        return startCreate(name, requestId.toString()).awaitResult();
+        return getDatabase(name).startCreate(requestId.toString()).awaitResult();
     }
 
     public CompletableFuture<CommitResult> createDatabaseAsync(String name) {
-        return startCreate(name, "").toFuture();
+        return getDatabase(name).startCreate("").toFuture();
     }
 
     public CompletableFuture<CommitResult> createDatabaseAsync(String name, RequestId requestId) {
-        return startCreate(name, requestId.toString()).toFuture();
+        return getDatabase(name).startCreate(requestId.toString()).toFuture();
     }
 
     /** Removes a database and all of its versions. Its idempotency keys stay in use. */
     public CommitResult dropDatabase(String name) {
-        return startDrop(name, "", false).awaitResult();
+        return getDatabase(name).startDrop("", false).awaitResult();
     }
 
     /** Drops a database under a request id that the caller saved. */
     public CommitResult dropDatabase(String name, RequestId requestId) {
-        return startDrop(name, requestId.toString(), false).awaitResult();
+        return getDatabase(name).startDrop(requestId.toString(), false).awaitResult();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name) {
-        return startDrop(name, "", false).toFuture();
+        return getDatabase(name).startDrop("", false).toFuture();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name, RequestId requestId) {
-        return startDrop(name, requestId.toString(), false).toFuture();
+        return getDatabase(name).startDrop(requestId.toString(), false).toFuture();
     }
 
     /** Like {@link #dropDatabase}, but deletes tags and aborts open transactions, which otherwise refuse the drop. */
     public CommitResult forceDropDatabase(String name) {
-        return startDrop(name, "", true).awaitResult();
+        return getDatabase(name).startDrop("", true).awaitResult();
     }
 
     public CommitResult forceDropDatabase(String name, RequestId requestId) {
-        return startDrop(name, requestId.toString(), true).awaitResult();
+        return getDatabase(name).startDrop(requestId.toString(), true).awaitResult();
     }
 
     public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name) {
-        return startDrop(name, "", true).toFuture();
+        return getDatabase(name).startDrop("", true).toFuture();
     }
 
     public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name, RequestId requestId) {
-        return startDrop(name, requestId.toString(), true).toFuture();
+        return getDatabase(name).startDrop(requestId.toString(), true).toFuture();
     }
 
     /** Returns all databases in name order. The result is not an atomic snapshot. */
@@ -150,19 +147,6 @@ public final class VarveClient implements AutoCloseable {
     public void close() {
         dispatcher.getPoller().close();
         closeActions.forEach(Runnable::run);
-    }
-
-    private Call<CommitResult> startCreate(String name, String requestId) {
-        Request.Builder request =
-                Request.newBuilder().setRequestId(requestId).setCreateDatabase(CreateDatabase.getDefaultInstance());
-        return getDatabase(name).startMutation(request, CommitResult::fromResponse);
-    }
-
-    private Call<CommitResult> startDrop(String name, String requestId, boolean isForced) {
-        Request.Builder request = Request.newBuilder()
-                .setRequestId(requestId)
-                .setDropDatabase(DropDatabase.newBuilder().setForce(isForced));
-        return getDatabase(name).startMutation(request, CommitResult::fromResponse);
     }
 
     private Call<ClusterStatus> startGetStatus() {

@@ -1,8 +1,38 @@
 package io.varve.table;
 
+import io.varve.client.CommitResult;
+import io.varve.client.Job;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * The result of a delete or a compaction.
  *
- * @param version the new version or, if no block had to change, the version that was read
+ * @param version the new version or, if no block had to change, the latest one
+ * @param replayed whether an earlier call with the same key or request id had this result
+ * @param undone see {@link CommitResult#undone}
  */
-public record RewriteResult(long version, long deletedRowCount, int removedBlockCount, int addedBlockCount) {}
+public record RewriteResult(
+        long version,
+        long deletedRowCount,
+        int removedBlockCount,
+        int addedBlockCount,
+        boolean replayed,
+        boolean undone) {
+    /** Returns the result that {@code job} committed or found, or else that {@code readVersion} needed no change. */
+    public static RewriteResult fromJob(Job job, long readVersion) {
+        Optional<CommitResult> commit = job.getCommit();
+        List<Long> counts = job.getResult().isEmpty() ? encodeCounts(0, 0) : job.getResult();
+        return new RewriteResult(
+                commit.map(CommitResult::version).orElse(readVersion),
+                counts.get(0),
+                Math.toIntExact(counts.get(1)),
+                commit.map(CommitResult::addedBlockCount).orElse(0),
+                commit.filter(CommitResult::replayed).isPresent(),
+                commit.filter(CommitResult::undone).isPresent());
+    }
+
+    static List<Long> encodeCounts(long deletedRowCount, long removedBlockCount) {
+        return List.of(deletedRowCount, removedBlockCount);
+    }
+}

@@ -1,16 +1,22 @@
 package io.varve.table;
 
+import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
-import io.varve.client.RejectedException;
+import io.varve.client.Job;
 import io.varve.client.Snapshot;
+import io.varve.protocol.RequestId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Changes one typed table. It is thread-safe and holds no resources. {@link TableSnapshot} reads it. */
+/**
+ * Changes one typed table. It is thread-safe and holds no resources. {@link TableSnapshot} reads it. Each change is one
+ * {@link Job}, and has its outcomes.
+ */
 public final class Table {
     public static final int MAX_MERGED_BLOCKS = 10_000;
 
@@ -24,28 +30,37 @@ public final class Table {
 
     /** Creates the table with no rows, or throws {@link TableException} if it exists. */
     public CommitResult create(TableSchema schema, WriteOptions options) {
-        Snapshot snapshot = database.getSnapshot();
-        if (TableSnapshot.find(snapshot, name).isPresent()) {
-            throw new TableException("Table '" + name + "' already exists");
-        }
-        return options.sendCommit(database.newCommit()
-                .expectTablesUnchanged(snapshot.getVersion(), name)
-                .setRequiredTableMetadata(name, schema.toMetadata()));
+        return commitOnce(
+                List.of(
+                        "create",
+                        name,
+                        schema.columns().stream()
+                                .map(Table::describeColumn)
+                                .toList()
+                                .toString()),
+                options,
+                commit -> {
+                    Snapshot snapshot = database.getSnapshot();
+                    if (TableSnapshot.find(snapshot, name).isPresent()) {
+                        throw new TableException("Table '" + name + "' already exists");
+                    }
+                    return commit.expectTablesUnchanged(snapshot.getVersion(), name)
+                            .setRequiredTableMetadata(name, schema.toMetadata());
+                });
     }
 
     /** Removes the table, typed or not. Earlier versions keep it. */
     public CommitResult drop(WriteOptions options) {
-        return options.sendCommit(database.newCommit().dropTable(name));
+        return commitOnce(List.of("drop", name), options, commit -> commit.dropTable(name));
     }
 
     /** Adds a last column, which is null in existing rows. It rewrites no block and disturbs no concurrent append. */
     public CommitResult addColumn(Column column, WriteOptions options) {
-        TableSnapshot base = TableSnapshot.open(database.getSnapshot(), name);
-        List<Column> columns = new ArrayList<>(base.getSchema().columns());
-        columns.add(column);
-        return options.sendCommit(database.newCommit()
-                .expectTableMetadata(name, base.getMetadata())
-                .setRequiredTableMetadata(name, new TableSchema(columns).toMetadata()));
+        return changeSchema(List.of("add-column", name, describeColumn(column)), options, base -> {
+            List<Column> columns = new ArrayList<>(base.getSchema().columns());
+            columns.add(column);
+            return new TableSchema(columns).toMetadata();
+        });
     }
 
     /**
@@ -53,17 +68,14 @@ public final class Table {
      * idempotencyKey}, a later append of the same rows returns the first one's result.
      */
     public TableAppender newAppender(TableSchema schema, @Nullable String idempotencyKey) {
-        TableSnapshot base;
-        try {
-            base = TableSnapshot.find(database.getSnapshot(), name).orElse(null);
-        } catch (RejectedException | TableException e) {
-            // R11: the failed read proves nothing about an earlier run. The commit of a committed key needs no base.
-            if (!TableAppender.resolveKey(database, idempotencyKey)) {
-                throw e;
-            }
-            base = null;
-        }
-        return new TableAppender(database, name, base, schema, idempotencyKey);
+        return newAppender(schema, idempotencyKey, null);
+    }
+
+    /** Like {@link #newAppender(TableSchema, String)}, with a {@code requestId} that the caller saved. */
+    public TableAppender newAppender(
+            TableSchema schema, @Nullable String idempotencyKey, @Nullable RequestId requestId) {
+        Job job = database.newJob(idempotencyKey, requestId);
+        return job.runSteps(() -> new TableAppender(job, name, schema));
     }
 
     /**
@@ -72,14 +84,45 @@ public final class Table {
      * @param schema the columns that {@code matcher} reads, which the table must still have
      * @param ranges ranges that contain every row to delete. Blocks outside them are not read
      * @param matcher returns the indexes of a block's rows to delete. After a concurrent rewrite it is called again
+     * @param options a repeated call with its key or request id returns the first result, whatever its {@code matcher}
      */
     public RewriteResult deleteRows(
             TableSchema schema, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher, WriteOptions options) {
-        return new TableRewriter(database, name, options).deleteRows(schema, ranges, matcher);
+        return new TableRewriter(database, options).deleteRows(name, schema, ranges, matcher);
     }
 
     /** Merges up to {@link #MAX_MERGED_BLOCKS} small blocks in one new version, while appends continue. */
     public RewriteResult compactBlocks(WriteOptions options) {
-        return new TableRewriter(database, name, options).compactBlocks();
+        return compactTables(database, List.of(name), options);
+    }
+
+    /** Like {@link #compactBlocks}, for several {@code tables} in one version. The limit applies to their total. */
+    public static RewriteResult compactTables(Database database, List<String> tables, WriteOptions options) {
+        return new TableRewriter(database, options).compactTables(tables);
+    }
+
+    private CommitResult changeSchema(
+            List<String> arguments, WriteOptions options, Function<TableSnapshot, byte[]> newMetadata) {
+        return commitOnce(arguments, options, commit -> {
+            TableSnapshot base = TableSnapshot.open(database.getSnapshot(), name);
+            return commit.expectTableMetadata(name, base.getMetadata())
+                    .setRequiredTableMetadata(name, newMetadata.apply(base));
+        });
+    }
+
+    /** A key stores the digest of {@code arguments} forever, so their text must not change between releases. */
+    private CommitResult commitOnce(
+            List<String> arguments, WriteOptions options, UnaryOperator<CommitBuilder> changes) {
+        Job job = options.newJob(database);
+        return job.runOnce(
+                        arguments,
+                        () -> changes.apply(job.getDatabase().newCommit())
+                                .message(options.message())
+                                .commit())
+                .orElseThrow();
+    }
+
+    private static String describeColumn(Column column) {
+        return column.name() + "=" + column.type().name();
     }
 }

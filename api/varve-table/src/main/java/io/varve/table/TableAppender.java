@@ -5,42 +5,41 @@ import static com.google.common.base.Preconditions.checkState;
 import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
-import io.varve.client.Database;
-import io.varve.client.RequestIdentity;
-import io.varve.client.Transaction;
-import io.varve.client.TransactionOptions;
+import io.varve.client.Job;
+import io.varve.client.Snapshot;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.BlockCodec;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /** Appends any number of rows as one version, in bounded memory. Closing it before the commit discards them. Not thread-safe. */
 public final class TableAppender implements AutoCloseable {
-    private final Database database;
+    private final Job job;
     private final String table;
     private final TableSchema schema;
-    private final @Nullable String idempotencyKey;
+    private final PendingBlocks blocks;
     private final BlockWriter writer;
-    private final List<Long> removedBlockIds = new ArrayList<>();
+    // The table and the hash of each block. Whether the commit creates the table is not part of the job.
+    private final List<String> arguments;
+
     private @Nullable TableSnapshot base;
-    // A single block travels in the commit itself, so a small append needs no transaction.
-    private @Nullable EncodedBlock onlyBlock;
-    private @Nullable Transaction transaction;
+    private long baseVersion;
     private long rowCount;
     private boolean isWritable = true;
 
-    TableAppender(
-            Database database,
-            String table,
-            @Nullable TableSnapshot base,
-            TableSchema schema,
-            @Nullable String idempotencyKey) {
-        this.database = database;
+    TableAppender(Job job, String table, TableSchema schema) {
+        this.job = job;
         this.table = table;
-        this.base = base;
         this.schema = schema;
-        this.idempotencyKey = idempotencyKey;
+        // The commit of a committed job cannot execute, so it needs no base.
+        if (job.beginRun().isEmpty()) {
+            readBase();
+        }
+        arguments = new ArrayList<>(List.of("append", table));
+        blocks = new PendingBlocks(job);
         writer = new BlockWriter(schema, this::addBlock);
     }
 
@@ -56,8 +55,10 @@ public final class TableAppender implements AutoCloseable {
 
     private void writeRows(VectorSchemaRoot rows, boolean isImmutable) {
         beginOperation();
-        writer.writeRows(rows, isImmutable);
-        rowCount += rows.getRowCount();
+        rowCount += job.runSteps(() -> {
+            writer.writeRows(rows, isImmutable);
+            return rows.getRowCount();
+        });
         isWritable = true;
     }
 
@@ -72,40 +73,47 @@ public final class TableAppender implements AutoCloseable {
     /**
      * Commits the rows, and creates the table if it was absent. It also throws what {@link CommitBuilder#commit} does.
      *
+     * @param options its key and request id, if any, must be those that {@link Table#newAppender} got
      * @throws TableException if the table lacks a column of the appender's schema, or has another type for it
      */
     public CommitResult commit(WriteOptions options) {
-        beginOperation();
-        writer.flushBlocks();
-        while (true) {
-            checkSchema();
-            try {
-                return options.sendCommit(buildCommit(base == null));
-            } catch (VersionConflictException e) {
-                base = TableSnapshot.open(database.getSnapshot(), table);
-            } catch (AlreadyCommittedException e) {
-                // The key is taken, so this cannot execute. It replays a run that differs only in having created the
-                // table.
-                return options.sendCommit(buildCommit(base != null));
-            }
-        }
+        return options.newJob(job.getDatabase()).runSteps(() -> {
+            beginOperation();
+            writer.flushBlocks();
+            job.setArguments(arguments);
+            job.enableConflictRetries();
+            return sendCommit(options.message());
+        });
     }
 
     @Override
     public void close() {
         isWritable = false;
-        if (transaction != null) {
-            transaction.close();
-        }
+        blocks.close();
         writer.close();
     }
 
-    void removeBlock(long blockId) {
-        removedBlockIds.add(blockId);
+    private CommitResult sendCommit(String message) {
+        while (true) {
+            if (base != null) {
+                base.checkColumns(schema);
+            }
+            try {
+                return buildCommit(base == null).message(message).commit();
+            } catch (VersionConflictException e) {
+                readBase();
+            } catch (AlreadyCommittedException e) {
+                // A key without arguments, as in store format 1, also records whether its commit created the table.
+                return buildCommit(base != null).message(message).commit();
+            }
+        }
     }
 
-    int getRemovedBlockCount() {
-        return removedBlockIds.size();
+    /** A table that existed and was dropped since is not created again. */
+    private void readBase() {
+        Snapshot snapshot = job.getDatabase().getSnapshot();
+        base = base == null ? TableSnapshot.find(snapshot, table).orElse(null) : TableSnapshot.open(snapshot, table);
+        baseVersion = snapshot.getVersion();
     }
 
     private void beginOperation() {
@@ -113,56 +121,20 @@ public final class TableAppender implements AutoCloseable {
         isWritable = false;
     }
 
-    private void checkSchema() {
-        try {
-            if (base != null) {
-                base.checkColumns(schema);
-            }
-        } catch (TableException e) {
-            // R11: a keyed job may have committed under an earlier schema.
-            if (!resolveKey(database, idempotencyKey)) {
-                throw e;
-            }
-        }
-    }
-
-    /** Returns whether the idempotency key is committed, and fences it otherwise. */
-    static boolean resolveKey(Database database, @Nullable String idempotencyKey) {
-        return idempotencyKey != null
-                && database.resolve(RequestIdentity.ofIdempotencyKey(idempotencyKey))
-                        .commit()
-                        .isPresent();
-    }
-
     private CommitBuilder buildCommit(boolean createsTable) {
-        CommitBuilder commit = transaction == null ? database.newCommit() : transaction.newCommit();
-        commit.expectTableMetadata(table, base == null ? new byte[0] : base.getMetadata());
-        if (createsTable) {
-            commit.setRequiredTableMetadata(table, schema.toMetadata());
-        }
-        if (onlyBlock != null) {
-            commit.addBlock(table, onlyBlock.content, onlyBlock.metadata);
-        }
-        if (idempotencyKey != null) {
-            commit.idempotencyKey(idempotencyKey);
-        }
-        removedBlockIds.forEach(blockId -> commit.removeBlock(table, blockId));
-        return commit;
+        CommitBuilder commit =
+                blocks.newCommit().expectTableMetadata(table, base == null ? new byte[0] : base.getMetadata());
+        // Empty metadata does not prove that the table is absent, because a table of raw blocks has it too.
+        return createsTable
+                ? commit.expectTablesUnchanged(baseVersion, table).setRequiredTableMetadata(table, schema.toMetadata())
+                : commit;
     }
 
     private void addBlock(EncodedBlock block) {
-        if (transaction == null) {
-            if (onlyBlock == null) {
-                onlyBlock = block;
-                return;
-            }
-            transaction = database.beginTransaction(
-                    idempotencyKey == null
-                            ? TransactionOptions.DEFAULT
-                            : TransactionOptions.DEFAULT.withIdempotencyKey(idempotencyKey));
-            transaction.stageImmutableBlock(table, onlyBlock.content, onlyBlock.metadata);
-            onlyBlock = null;
+        if (job.isRepeatable()) {
+            arguments.add(HexFormat.of()
+                    .formatHex(BlockCodec.hashContent(block.content).toByteArray()));
         }
-        transaction.stageImmutableBlock(table, block.content, block.metadata);
+        blocks.addBlock(table, block);
     }
 }

@@ -1,17 +1,23 @@
 package io.varve.table;
 
 import io.varve.client.BlockInfo;
+import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
+import io.varve.client.Job;
 import io.varve.client.RejectedException;
-import io.varve.protocol.v1.FailureCode;
+import io.varve.client.Snapshot;
+import io.varve.protocol.Failures;
+import io.varve.protocol.Limits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -24,74 +30,117 @@ final class TableRewriter {
     private static final int MIN_STORED_BYTES = 64 << 10;
 
     private final Database database;
-    private final String table;
-    private final WriteOptions options;
+    private final Job job;
+    private final String message;
+    private long readVersion;
 
-    TableRewriter(Database database, String table, WriteOptions options) {
+    /** {@code deletions} returns the rows to omit from a block's replacement, or empty to keep the block. */
+    private record Rewrite(
+            TableSnapshot base, Iterable<BlockInfo> blocks, Function<RowBlock, Optional<BitSet>> deletions) {}
+
+    private record Removal(TableSnapshot base, List<Long> blockIds, long deletedRowCount) {}
+
+    TableRewriter(Database database, WriteOptions options) {
         this.database = database;
-        this.table = table;
-        this.options = options;
+        this.job = options.newJob(database);
+        this.message = options.message();
     }
 
-    RewriteResult deleteRows(TableSchema schema, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher) {
-        return retryOnConflict(base -> {
+    RewriteResult deleteRows(
+            String table, TableSchema schema, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher) {
+        RowSelector selector = new RowSelector(database, ranges, matcher);
+        return runJob(List.of("delete", table), snapshot -> {
+            TableSnapshot base = TableSnapshot.open(snapshot, table);
             base.checkColumns(schema);
-            return rewriteBlocks(
+            return List.of(new Rewrite(
                     base,
-                    base.listBlocks(ranges),
-                    block -> Optional.of(matcher.apply(block)).filter(rows -> !rows.isEmpty()));
+                    selector.selectBlocks(base),
+                    block -> Optional.of(selector.selectRows(block)).filter(rows -> !rows.isEmpty())));
         });
     }
 
-    RewriteResult compactBlocks() {
-        return retryOnConflict(
-                base -> rewriteBlocks(base, selectSmallBlocks(base), block -> Optional.of(new BitSet())));
+    RewriteResult compactTables(List<String> tables) {
+        return runJob(Stream.concat(Stream.of("compact"), tables.stream()).toList(), snapshot -> {
+            List<Rewrite> rewrites = new ArrayList<>();
+            int remainingCount = Table.MAX_MERGED_BLOCKS;
+            for (String table : new LinkedHashSet<>(tables)) {
+                TableSnapshot base = TableSnapshot.open(snapshot, table);
+                List<BlockInfo> blocks = selectSmallBlocks(base, remainingCount);
+                if (!blocks.isEmpty() && rewrites.size() < Limits.MAX_TABLES_PER_COMMIT) {
+                    rewrites.add(new Rewrite(base, blocks, block -> Optional.of(new BitSet())));
+                    remainingCount -= blocks.size();
+                }
+            }
+            return rewrites;
+        });
     }
 
-    private RewriteResult retryOnConflict(Function<TableSnapshot, RewriteResult> rewrite) {
+    private RewriteResult runJob(List<String> arguments, Function<Snapshot, List<Rewrite>> planner) {
+        job.runOnce(arguments, () -> retryOnConflict(planner));
+        return RewriteResult.fromJob(job, readVersion);
+    }
+
+    private Optional<CommitResult> retryOnConflict(Function<Snapshot, List<Rewrite>> planner) {
+        job.enableConflictRetries();
         for (int attempt = 1; ; attempt++) {
-            try {
-                return rewrite.apply(TableSnapshot.open(database.getSnapshot(), table));
+            Snapshot snapshot = database.getSnapshot();
+            readVersion = snapshot.getVersion();
+            try (PendingBlocks replacements = new PendingBlocks(job)) {
+                List<Removal> removals = planner.apply(snapshot).stream()
+                        .map(rewrite -> rewriteBlocks(rewrite, replacements))
+                        .filter(removal -> !removal.blockIds().isEmpty())
+                        .toList();
+                return removals.isEmpty() ? Optional.empty() : Optional.of(sendCommit(removals, replacements));
             } catch (RejectedException e) {
-                if (e.getCode() != FailureCode.BLOCK_NOT_FOUND || attempt == MAX_ATTEMPTS) {
+                if (!Failures.isConflict(e.getCode()) || attempt == MAX_ATTEMPTS) {
                     throw e;
                 }
             }
         }
     }
 
-    /** {@code deletions} returns the rows to omit from a block's replacement, or empty to keep the block. */
-    private RewriteResult rewriteBlocks(
-            TableSnapshot base, Iterable<BlockInfo> blocks, Function<RowBlock, Optional<BitSet>> deletions) {
+    private CommitResult sendCommit(List<Removal> removals, PendingBlocks replacements) {
+        CommitBuilder commit = replacements.newCommit().message(message);
+        for (Removal removal : removals) {
+            String table = removal.base().getName();
+            commit.expectTableMetadata(table, removal.base().getMetadata());
+            removal.blockIds().forEach(blockId -> commit.removeBlock(table, blockId));
+        }
+        job.setResult(RewriteResult.encodeCounts(
+                removals.stream().mapToLong(Removal::deletedRowCount).sum(),
+                removals.stream()
+                        .mapToLong(removal -> removal.blockIds().size())
+                        .sum()));
+        return commit.commit();
+    }
+
+    private static Removal rewriteBlocks(Rewrite rewrite, PendingBlocks replacements) {
+        TableSnapshot base = rewrite.base();
+        List<Long> blockIds = new ArrayList<>();
+        long deletedRowCount = 0;
         try (BufferAllocator allocator = new RootAllocator();
-                TableAppender appender = new TableAppender(database, table, base, base.getSchema(), null)) {
-            long removedRowCount = 0;
-            for (RowBlock block : base.readBlocks(blocks)) {
-                Optional<BitSet> deletedRows = deletions.apply(block);
+                BlockWriter writer =
+                        new BlockWriter(base.getSchema(), block -> replacements.addBlock(base.getName(), block))) {
+            for (RowBlock block : base.readBlocks(rewrite.blocks())) {
+                Optional<BitSet> deletedRows = rewrite.deletions().apply(block);
                 if (deletedRows.isPresent()) {
-                    appender.removeBlock(block.getInfo().getId());
-                    removedRowCount += block.getRowCount();
+                    blockIds.add(block.getInfo().getId());
+                    deletedRowCount +=
+                            deletedRows.get().get(0, block.getRowCount()).cardinality();
                     try (VectorSchemaRoot rows = block.readRows(base.getSchema().columns(), allocator)) {
-                        appendRemainingRows(rows, deletedRows.get(), appender, allocator);
+                        writeRemainingRows(rows, deletedRows.get(), writer, allocator);
                     }
                 }
             }
-            if (appender.getRemovedBlockCount() == 0) {
-                return new RewriteResult(base.getVersion(), 0, 0, 0);
-            }
-            CommitResult commit = appender.commit(options);
-            return new RewriteResult(
-                    commit.version(),
-                    removedRowCount - appender.getRowCount(),
-                    appender.getRemovedBlockCount(),
-                    commit.addedBlockCount());
+            writer.flushBlocks();
         }
+        return new Removal(base, blockIds, deletedRowCount);
     }
 
-    private static void appendRemainingRows(
-            VectorSchemaRoot rows, BitSet deletedRows, TableAppender appender, BufferAllocator allocator) {
+    private static void writeRemainingRows(
+            VectorSchemaRoot rows, BitSet deletedRows, BlockWriter writer, BufferAllocator allocator) {
         if (deletedRows.isEmpty()) {
-            appender.appendRows(rows);
+            writer.writeRows(rows, /* isImmutable= */ false);
             return;
         }
         int[] indexes = IntStream.range(0, rows.getRowCount())
@@ -106,18 +155,18 @@ final class TableRewriter {
                 }
             }
             remaining.setRowCount(indexes.length);
-            appender.appendRows(remaining);
+            writer.writeRows(remaining, /* isImmutable= */ false);
         }
     }
 
-    private static List<BlockInfo> selectSmallBlocks(TableSnapshot base) {
+    private static List<BlockInfo> selectSmallBlocks(TableSnapshot base, int maxCount) {
         List<BlockInfo> blocks = new ArrayList<>();
         for (BlockInfo block : base.listBlocks(List.of())) {
+            if (blocks.size() == maxCount) {
+                break;
+            }
             if (block.getUncompressedSize() < BlockBuilder.TARGET_BYTES / 2) {
                 blocks.add(block);
-            }
-            if (blocks.size() == Table.MAX_MERGED_BLOCKS) {
-                break;
             }
         }
         // A block of the usual size is rewritten only to grow by half, which bounds write amplification.

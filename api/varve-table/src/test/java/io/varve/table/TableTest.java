@@ -4,13 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
+import io.varve.client.RequestIdentity;
+import io.varve.client.UncertainOutcomeException;
+import io.varve.client.VarveClient;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.Transport;
+import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.security.Credentials;
 import io.varve.server.EmbeddedVarve;
 import io.varve.server.NodeOptions;
+import io.varve.server.NodeServer;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -134,7 +145,7 @@ class TableTest {
 
         RewriteResult result = deleteOddIds(() -> appendRange(10, 12));
 
-        assertThat(result).isEqualTo(new RewriteResult(3, 2, 1, 1));
+        assertThat(result).isEqualTo(new RewriteResult(3, 2, 1, 1, false, false));
         assertThat(readIds(List.of())).containsExactly(10L, 11L, 0L, 2L);
     }
 
@@ -149,32 +160,97 @@ class TableTest {
     }
 
     @Test
-    void compactionRestoresNoConcurrentlyDeletedRow() {
-        appendRange(0, 2);
-        appendRange(2, 3);
-        Queue<Runnable> interleaved = new ArrayDeque<>(List.of(() -> deleteOddIds(() -> {}), () -> appendRange(4, 5)));
-
-        table.compactBlocks(new WriteOptions("", () -> {
-            interleaved.remove().run();
-            return RequestId.generate();
-        }));
-
-        assertThat(readIds(List.of())).containsExactlyInAnyOrder(0L, 2L, 4L);
+    void deleteKeepsAppendedRowsThatCompactionMerged() {
+        appendRange(0, 4);
+        RewriteResult result = deleteOddIds(() -> {
+            appendRange(3, 6);
+            table.compactBlocks(WriteOptions.DEFAULT);
+            appendRange(7, 8);
+        });
+        assertThat(result.deletedRowCount()).isEqualTo(2);
+        assertThat(readIds(List.of())).containsExactlyInAnyOrder(0L, 2L, 3L, 4L, 5L, 7L);
     }
 
-    /** Runs {@code interleaved} just before the first commit of the delete. */
+    @Test
+    void appendDoesNotAdoptRawTableCreatedMeanwhile() {
+        try (TableAppender appender = stageRange(0, 1)) {
+            database.newCommit().addBlock("t", new byte[1]).commit();
+            assertThatThrownBy(() -> appender.commit(WriteOptions.DEFAULT))
+                    .isInstanceOf(TableException.class)
+                    .hasMessageContaining("raw blocks");
+        }
+        assertThat(database.getSnapshot().getVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void identityOfDeleteCoversAttemptAfterConflict() {
+        RequestId id = RequestId.generate();
+        for (WriteOptions options :
+                List.of(WriteOptions.DEFAULT.withRequestId(id), WriteOptions.DEFAULT.withIdempotencyKey("job"))) {
+            appendRange(0, 2);
+            appendRange(2, 4);
+            RewriteResult first = deleteOddIds(options, () -> table.compactBlocks(WriteOptions.DEFAULT));
+            assertThat(deleteOddIds(options, () -> {}))
+                    .isEqualTo(new RewriteResult(first.version(), 2, 1, 1, true, false));
+            assertThat(database.resolve(new RequestIdentity(options.requestId(), options.idempotencyKey()))
+                            .commit()
+                            .map(CommitResult::version))
+                    .contains(first.version());
+        }
+    }
+
+    @Test
+    void resolveStopsAppendThatHasBegun() {
+        try (TableAppender appender = table.newAppender(SCHEMA, "job")) {
+            database.resolve(RequestIdentity.ofIdempotencyKey("job"));
+            assertThatThrownBy(() -> appender.commit(WriteOptions.DEFAULT))
+                    .isInstanceOf(UncertainOutcomeException.class);
+        }
+        assertThat(database.getSnapshot().getVersion()).isZero();
+    }
+
+    @Test
+    void compactionRestoresNoConcurrentlyDeletedRow() throws IOException {
+        Queue<Runnable> beforeCommits =
+                new ArrayDeque<>(List.of(() -> deleteOddIds(() -> {}), () -> appendRange(4, 5)));
+        try (NodeServer node = NodeServer.start(
+                        new MemoryObjectStore(),
+                        HostAndPort.fromParts("127.0.0.1", 0),
+                        null,
+                        NodeOptions.builder().shardCount(1).build());
+                Transport transport = GrpcTransport.forClient(Credentials.NONE);
+                VarveClient client = VarveClient.connect(node.getAddress());
+                VarveClient compactor = VarveClient.connect(request -> {
+                    if (request.hasCommit() && !beforeCommits.isEmpty()) {
+                        beforeCommits.remove().run();
+                    }
+                    return transport.send(
+                            node.getAddress(), request, Duration.ofMinutes(1).toNanos());
+                })) {
+            client.createDatabase("db");
+            database = client.getDatabase("db");
+            table = new Table(database, "t");
+            appendRange(0, 2);
+            appendRange(2, 3);
+            new Table(compactor.getDatabase("db"), "t").compactBlocks(WriteOptions.DEFAULT);
+            assertThat(readIds(List.of())).containsExactlyInAnyOrder(0L, 2L, 4L);
+        }
+    }
+
+    /** Runs {@code interleaved} after the delete has read its version, and before it commits. */
     private RewriteResult deleteOddIds(Runnable interleaved) {
+        return deleteOddIds(WriteOptions.DEFAULT, interleaved);
+    }
+
+    private RewriteResult deleteOddIds(WriteOptions options, Runnable interleaved) {
         AtomicBoolean hasRun = new AtomicBoolean();
-        WriteOptions options = new WriteOptions("", () -> {
-            if (!hasRun.getAndSet(true)) {
-                interleaved.run();
-            }
-            return RequestId.generate();
-        });
         return table.deleteRows(
                 SCHEMA,
                 List.of(),
                 block -> {
+                    if (!hasRun.getAndSet(true)) {
+                        interleaved.run();
+                    }
                     List<Long> ids = readBlockIds(block);
                     BitSet matches = new BitSet();
                     IntStream.range(0, ids.size())

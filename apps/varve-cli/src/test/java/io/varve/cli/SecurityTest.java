@@ -96,6 +96,23 @@ class SecurityTest {
     }
 
     @Test
+    void deniedCommandIsUncertainOnlyIfAnotherRunMayHaveCommitted() {
+        admin.createDatabase("readable");
+        List<String> options = List.of(
+                "--endpoints=" + node.getAddress(),
+                "--cacert=" + cluster.secrets.getCaFile(),
+                "--token-file=" + cluster.createToken("cli-reader", "read", "--all-databases"));
+        CommandResult.runCommand(options, "db", "create", "denied").assertExitCode(1);
+        CommandResult.runCommand(options, "commit", "readable", "--table=t").assertExitCode(1);
+        CommandResult.runCommand(options, "tag", "create", "readable", "tag").assertExitCode(1);
+        CommandResult.runCommand(options, "table", "drop", "readable", "t").assertExitCode(1);
+        assertThat(CommandResult.runCommand(options, "commit", "readable", "--table=t", "--idempotency-key=job")
+                        .assertExitCode(4)
+                        .stderr())
+                .contains("with a token that has the write permission");
+    }
+
+    @Test
     void everyOperationOnAnotherTenantsDatabaseIsDenied() {
         Path token = cluster.createToken("tenant", "admin", "--database=tenant");
         Set<String> withoutDatabase = Set.of("peer", "list_databases", "get_cluster_status");

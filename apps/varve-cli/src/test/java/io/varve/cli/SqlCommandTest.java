@@ -112,7 +112,8 @@ class SqlCommandTest extends TableCommandTestBase {
                 runJson("delete", database, "t", "--where", "name < 'c'").parseJson(0);
 
         assertThat(deleted.toString())
-                .isEqualTo("{\"version\":4,\"removed_blocks\":1,\"added_blocks\":1,\"row_count\":1}");
+                .isEqualTo(
+                        "{\"version\":4,\"removed_blocks\":1,\"added_blocks\":1,\"row_count\":1,\"replayed\":false}");
         for (String predicate : List.of(
                 "id = (SELECT max(id) FROM t)", "row_number() OVER () = 1", "false) OR (true", "true LIMIT 1")) {
             runJson("delete", database, "t", "--where", predicate).assertExitCode(1);

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Execution(ExecutionMode.SAME_THREAD)
 abstract class TableCommandTestBase {
-    private NodeServer node;
+    NodeServer node;
 
     URI storeUri;
     Path directory;

@@ -113,6 +113,16 @@ public final class BlockCodec {
         return extended;
     }
 
+    /** Like {@link #extendDigest}, for the metadata of the blocks. An empty sequence has the digest zero. */
+    public static long extendMetadataDigest(long digest, List<NewBlock> blocks) {
+        long extended = digest;
+        for (NewBlock block : blocks) {
+            extended = 31 * extended
+                    + Hashing.xxh3_64().hashBytesToLong(block.getMetadata().toByteArray());
+        }
+        return extended;
+    }
+
     /** Returns the big-endian bytes of {@code hash}. */
     public static ByteString encodeHash(HashValue128 hash) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(HASH_BYTES)

@@ -2,6 +2,7 @@ package io.varve.protocol;
 
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Response;
 
 /** Builds failure responses. */
@@ -24,6 +25,10 @@ public final class Failures {
     }
 
     public static Response newResponse(Failure.Builder failure) {
+        return newResponse(failure.build());
+    }
+
+    public static Response newResponse(Failure failure) {
         return Response.newBuilder().setFailure(failure).build();
     }
 
@@ -34,5 +39,17 @@ public final class Failures {
 
     public static boolean hasCode(Response response, FailureCode code) {
         return response.hasFailure() && response.getFailure().getCode() == code;
+    }
+
+    /** Returns whether {@code code} reports a concurrent change, after which a recomputed commit may succeed. */
+    public static boolean isConflict(FailureCode code) {
+        return code == FailureCode.VERSION_CONFLICT
+                || code == FailureCode.METADATA_CONFLICT
+                || code == FailureCode.BLOCK_NOT_FOUND;
+    }
+
+    /** Returns whether {@code failure} is a conflict of a request with {@code retries_conflicts} (R9). */
+    public static boolean isUnrecordedConflict(Failure failure) {
+        return failure.getOutcomeClass() == OutcomeClass.NOT_ADMITTED && isConflict(failure.getCode());
     }
 }

@@ -13,6 +13,8 @@ public final class Limits {
     public static final int MAX_TABLES_PER_COMMIT = 1000;
 
     /** Applies to database names, table names and idempotency keys, in UTF-8. */
+    public static final int MAX_JOB_RESULT_VALUES = 8;
+
     public static final int MAX_NAME_BYTES = 255;
 
     public static final int MAX_MESSAGE_BYTES = 4096;

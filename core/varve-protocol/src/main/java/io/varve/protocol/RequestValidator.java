@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.CreateTag;
+import io.varve.protocol.v1.JobSummary;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Restore;
@@ -109,6 +110,13 @@ public final class RequestValidator {
         if (!request.getRequestId().isEmpty()) {
             RequestId.parse(request.getRequestId());
         }
+        JobSummary job = request.getJob().getSummary();
+        checkArgument(
+                !request.getJob().hasSummary() || job.getArgumentsDigest().size() == BlockCodec.HASH_BYTES,
+                "arguments_digest has %s bytes; expected %s",
+                job.getArgumentsDigest().size(),
+                BlockCodec.HASH_BYTES);
+        checkLimit("Job result value count", job.getResultCount(), Limits.MAX_JOB_RESULT_VALUES);
     }
 
     private static void validateTag(CreateTag tag) {

@@ -31,9 +31,7 @@ final class TransactionValidator {
             case ABORT_TRANSACTION -> {
                 TransactionHandle handle = request.getAbortTransaction().getTransaction();
                 validateId("Transaction id", handle.getId());
-                if (!handle.getOwner().isEmpty()) {
-                    validateId("Transaction owner", handle.getOwner());
-                }
+                validateOptionalId("Transaction owner", handle.getOwner());
             }
             case GET_TRANSACTION ->
                 validateId("Transaction id", request.getGetTransaction().getId());
@@ -41,10 +39,13 @@ final class TransactionValidator {
                 validateId("Transaction id", request.getListBatches().getTransactionId());
                 checkLimit("first_index", request.getListBatches().getFirstIndex(), Limits.MAX_BLOCKS_PER_COMMIT);
             }
-            case LIST_TRANSACTIONS -> {
-                if (!request.getListTransactions().getAfterId().isEmpty()) {
-                    validateId("after_id", request.getListTransactions().getAfterId());
-                }
+            case LIST_TRANSACTIONS ->
+                validateOptionalId("after_id", request.getListTransactions().getAfterId());
+            case GET_OUTCOME ->
+                validateOptionalId("Transaction id", request.getGetOutcome().getTransactionId());
+            case RESOLVE -> {
+                validateOptionalId("Transaction id", request.getResolve().getTransactionId());
+                validateOptionalId("exempt_owner", request.getResolve().getExemptOwner());
             }
             default -> {}
         }
@@ -99,6 +100,12 @@ final class TransactionValidator {
     private static void validateHandle(TransactionHandle handle) {
         validateId("Transaction id", handle.getId());
         validateId("Transaction owner", handle.getOwner());
+    }
+
+    private static void validateOptionalId(String subject, String id) {
+        if (!id.isEmpty()) {
+            validateId(subject, id);
+        }
     }
 
     private static void validateId(String subject, String id) {

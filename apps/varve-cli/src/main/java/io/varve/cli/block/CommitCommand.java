@@ -3,19 +3,20 @@ package io.varve.cli.block;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import io.varve.cli.command.CommitCommandBase;
 import io.varve.cli.command.CommitOptions;
-import io.varve.cli.command.MutationCommand;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
+import io.varve.client.Job;
 import io.varve.client.Transaction;
-import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.FailureCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "commit", description = "Commits files as raw blocks, in one new version.")
-public final class CommitCommand extends MutationCommand {
+public final class CommitCommand extends CommitCommandBase {
     /** More input than this is staged in a transaction, which costs more round trips but streams. */
     private static final int MAX_DIRECT_BYTES = 16_000_000;
 
@@ -50,16 +51,19 @@ public final class CommitCommand extends MutationCommand {
     private CommitOptions options = new CommitOptions();
 
     @Override
-    protected Fields runMutation(VarveClient client) {
-        options.validateValues();
+    protected String getDatabaseName() {
+        return database;
+    }
+
+    @Override
+    protected Fields runMutation(Job job) {
         CommitResult result;
         try {
-            result = commitFiles(client);
+            result = commitFiles(job, options.getExpectedVersion());
         } catch (VersionConflictException e) {
             if (e.getCode() != FailureCode.METADATA_CONFLICT) {
                 throw e;
             }
-            getInvocation().clearMutation();
             throw new IllegalStateException(
                     "Table '" + table
                             + "' has a schema or other metadata, so it takes no raw files; use 'varve import'",
@@ -74,8 +78,11 @@ public final class CommitCommand extends MutationCommand {
                                 .toList());
     }
 
-    private CommitResult commitFiles(VarveClient client) {
+    private CommitResult commitFiles(Job job, Optional<Long> expectedVersion) {
         FileBlocks blocks = new FileBlocks(addedFiles);
+        if (getIdempotencyKey() != null) {
+            job.beginRun();
+        }
         List<byte[]> firstBlocks = new ArrayList<>();
         long byteCount = 0;
         while (byteCount < MAX_DIRECT_BYTES && firstBlocks.size() < Limits.MAX_BLOCKS_PER_BATCH && blocks.hasNext()) {
@@ -83,23 +90,23 @@ public final class CommitCommand extends MutationCommand {
             firstBlocks.add(block);
             byteCount += block.length;
         }
-        return blocks.hasNext()
-                ? commitStaged(
-                        client,
-                        database,
-                        options.getIdempotencyKey(),
-                        transaction -> stageBlocks(transaction, firstBlocks, blocks))
-                : commitDirectly(client, firstBlocks);
+        if (!blocks.hasNext()) {
+            CommitBuilder commit = applyOptions(job.getDatabase().newCommit(), expectedVersion);
+            firstBlocks.forEach(block -> commit.addBlock(table, block));
+            return commit.commit();
+        }
+        try (Transaction transaction = job.getDatabase().beginTransaction()) {
+            transaction
+                    .getExistingCommit()
+                    .ifPresent(commit -> getInvocation()
+                            .printMessage("The job was committed as version " + commit.version()
+                                    + "; comparing the content without uploading it."));
+            stageBlocks(transaction, firstBlocks, blocks);
+            return applyOptions(transaction.newCommit(), expectedVersion).commit();
+        }
     }
 
-    private CommitResult commitDirectly(VarveClient client, List<byte[]> blocks) {
-        CommitBuilder commit = applyOptions(client.getDatabase(database).newCommit());
-        blocks.forEach(block -> commit.addBlock(table, block));
-        return commit.requestId(beginMutation(client, database, options.getIdempotencyKey()))
-                .commit();
-    }
-
-    private CommitBuilder stageBlocks(Transaction transaction, List<byte[]> firstBlocks, FileBlocks otherBlocks) {
+    private void stageBlocks(Transaction transaction, List<byte[]> firstBlocks, FileBlocks otherBlocks) {
         try (ProgressBar progress = new ProgressBar(getInvocation(), "Staging", otherBlocks.getTotalBytes())) {
             Iterators.concat(firstBlocks.iterator(), otherBlocks).forEachRemaining(block -> {
                 transaction.stageBlock(table, block);
@@ -107,19 +114,15 @@ public final class CommitCommand extends MutationCommand {
             });
             transaction.createSavepoint();
         }
-        return applyOptions(transaction.newCommit());
     }
 
-    private CommitBuilder applyOptions(CommitBuilder commit) {
-        options.getExpectedVersion().ifPresent(commit::expectVersion);
-        if (options.getIdempotencyKey() != null) {
-            commit.idempotencyKey(options.getIdempotencyKey());
-        }
+    private CommitBuilder applyOptions(CommitBuilder commit, Optional<Long> expectedVersion) {
+        expectedVersion.ifPresent(commit::expectVersion);
         if (!addedFiles.isEmpty()) {
             // A raw block would make a typed table unreadable.
             commit.expectTableMetadata(table, new byte[0]);
         }
         removedBlockIds.forEach(blockId -> commit.removeBlock(table, blockId));
-        return commit.createTableIfAbsent(table).message(options.getMessage());
+        return commit.createTableIfAbsent(table).message(getMessage(""));
     }
 }

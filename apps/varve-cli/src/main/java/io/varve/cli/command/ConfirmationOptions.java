@@ -21,7 +21,11 @@ public final class ConfirmationOptions {
             description = "Does not ask for confirmation.")
     private boolean isConfirmed;
 
-    /** For a command whose arguments do not show how much it removes. */
+    public boolean isDryRun() {
+        return isDryRun;
+    }
+
+    /** Throws a usage error if nothing could confirm the command. */
     public void requireConfirmation() {
         checkArgument(
                 isDryRun || isConfirmed || findConsole().isPresent(),

@@ -5,11 +5,12 @@ import io.varve.cli.output.Fields;
 import io.varve.cli.output.OutputFormat;
 import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitResult;
-import io.varve.client.RejectedException;
 import io.varve.client.RequestIdReusedException;
+import io.varve.client.RequestIdentity;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveException;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.v1.FailureCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -59,30 +60,47 @@ public final class ErrorReporter {
                     .add("request_id", commit.requestId())
                     .add("commit_time", commit.commitTime());
         });
-        SentMutation mutation = invocation.getSentMutation();
+        SentMutation mutation = invocation.findEffectiveMutation();
         if (exitCode == ExitCodes.UNCERTAIN_OUTCOME && mutation != null) {
-            invocation.printMessage("The %s may have taken effect. For a final answer, run:%n  %s"
-                    .formatted(mutation.identity(), mutation.formatResolveCommand()));
-            report.add("request_id", mutation.identity().requestId())
-                    .add("idempotency_key", mutation.identity().idempotencyKey())
-                    .add("resolve_command", mutation.formatResolveCommand());
+            reportResolveCommand(error, mutation, report);
         }
         printReport(report);
         return exitCode;
     }
 
+    private void reportResolveCommand(Throwable error, SentMutation mutation, Fields report) {
+        RequestIdentity identity = error instanceof UncertainOutcomeException uncertain
+                ? uncertain.request()
+                : mutation.job().getIdentity();
+        String command = mutation.formatResolveCommand(identity);
+        boolean isDenied = error instanceof VarveException failure
+                && (failure.getCode() == FailureCode.PERMISSION_DENIED
+                        || failure.getCode() == FailureCode.UNAUTHENTICATED);
+        invocation.printMessage("The %s %s. For a final answer, run%s:%n  %s"
+                .formatted(
+                        identity,
+                        mutation.job().getCommit().isPresent()
+                                ? "took effect before this failure"
+                                : "may have taken effect",
+                        isDenied ? " this with a token that has the write permission" : "",
+                        command));
+        report.add("request_id", identity.requestId())
+                .add("idempotency_key", identity.idempotencyKey())
+                .add("resolve_command", command);
+    }
+
     private int selectExitCode(Throwable error) {
-        if (error instanceof RejectedException) {
-            return error instanceof VersionConflictException ? ExitCodes.VERSION_CONFLICT : ExitCodes.FAILED;
-        }
         if (error instanceof AlreadyCommittedException || error instanceof RequestIdReusedException) {
             return ExitCodes.IDENTITY_REUSED;
         }
-        if (error instanceof UncertainOutcomeException) {
+        // All remaining codes claim that the command had no effect, whichever of its steps failed.
+        if (error instanceof UncertainOutcomeException || invocation.findEffectiveMutation() != null) {
             return ExitCodes.UNCERTAIN_OUTCOME;
         }
-        boolean isUsageError = error instanceof IllegalArgumentException && invocation.getSentMutation() == null;
-        return isUsageError ? ExitCodes.USAGE_ERROR : invocation.getFailureExitCode();
+        if (error instanceof VersionConflictException) {
+            return ExitCodes.VERSION_CONFLICT;
+        }
+        return error instanceof IllegalArgumentException ? ExitCodes.USAGE_ERROR : ExitCodes.FAILED;
     }
 
     private void printReport(Fields report) {

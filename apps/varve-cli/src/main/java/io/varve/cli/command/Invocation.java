@@ -22,6 +22,7 @@ public final class Invocation {
     private boolean isInterruptible;
     private boolean isExiting;
     private volatile @Nullable SentMutation sentMutation;
+    private volatile @Nullable SentMutation earlierMutation;
 
     public Invocation(OutputStream stdout, OutputStream stderr) {
         this.stdout = new CountingOutputStream(stdout);
@@ -49,23 +50,26 @@ public final class Invocation {
 
     /** Must precede the first send. Any later failure without proof of no effect is an uncertain outcome (P3). */
     public void recordMutation(SentMutation mutation) {
+        earlierMutation = findEffectiveMutation();
         sentMutation = mutation;
         enableInterrupts();
     }
 
-    /** Records that no sent mutation has an unknown outcome any longer. */
-    public void clearMutation() {
+    /** Records that the last mutation failed because of its arguments, which says nothing about its job. */
+    public void discardMutation() {
         sentMutation = null;
     }
 
+    /** Returns the command's last mutation that took effect or may have, or null with proof that there is none. */
     @Nullable
-    SentMutation getSentMutation() {
-        return sentMutation;
+    SentMutation findEffectiveMutation() {
+        SentMutation latest = sentMutation;
+        return latest != null && latest.job().mayHaveEffect() ? latest : earlierMutation;
     }
 
     /** Returns the exit code of a failure that has no classification. */
     int getFailureExitCode() {
-        return sentMutation == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
+        return findEffectiveMutation() == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
     }
 
     public OutputFormat getFormat() {

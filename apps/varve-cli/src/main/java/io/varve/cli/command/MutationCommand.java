@@ -1,23 +1,17 @@
 package io.varve.cli.command;
 
 import io.varve.cli.output.Fields;
-import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
-import io.varve.client.RejectedException;
-import io.varve.client.RequestIdentity;
-import io.varve.client.Transaction;
-import io.varve.client.TransactionOptions;
-import io.varve.client.UncertainOutcomeException;
+import io.varve.client.Database;
+import io.varve.client.Job;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestId;
 import java.io.IOException;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The base of commands that send one mutation. */
+/** The base of commands that change a database. Each change is a {@link Job}, whose outcome decides the exit code. */
 public abstract class MutationCommand extends Subcommand {
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
@@ -26,68 +20,63 @@ public abstract class MutationCommand extends Subcommand {
             names = "--request-id",
             paramLabel = "ID",
             description = "An id from 'varve request-id'. Repeating the command with it returns the original result.")
-    private @Nullable RequestId suppliedRequestId;
+    private @Nullable RequestId requestId;
 
-    /** Calls {@link #beginMutation}, sends the mutation and returns the result to print. */
-    protected abstract Fields runMutation(VarveClient client);
+    protected abstract String getDatabaseName();
+
+    /** Sends the mutation through {@link Job#getDatabase}, and returns the result to print. */
+    protected abstract Fields runMutation(Job job) throws IOException;
+
+    protected @Nullable String getIdempotencyKey() {
+        return null;
+    }
+
+    /** A dry run must not look up, use or cancel the command's key and request id. */
+    protected boolean isDryRun() {
+        return false;
+    }
+
+    /** Runs the command's one job. A command with several overrides this. */
+    protected Fields runJobs(Database database) throws IOException {
+        return runJob(newJob(database));
+    }
 
     @Override
     protected final void runCommand() throws IOException {
         try (VarveClient client = cluster.openClient()) {
-            printResult(runMutation(client));
+            printResult(runJobs(client.getDatabase(getDatabaseName())));
         }
     }
 
-    /** Returns the request id to send, and records it so that any later failure can print it. */
-    protected final RequestId beginMutation(VarveClient client, String database, @Nullable String idempotencyKey) {
-        if (suppliedRequestId == null && idempotencyKey == null) {
-            // No earlier process can have sent this request, so an unreachable cluster is a plain error (R11).
-            client.getClusterStatus();
-        }
-        RequestId requestId = suppliedRequestId == null ? RequestId.generate() : suppliedRequestId;
-        getInvocation()
-                .recordMutation(new SentMutation(cluster, database, new RequestIdentity(requestId, idempotencyKey)));
-        return requestId;
+    protected final Job newJob(Database database) {
+        return isDryRun() ? database.newJob(null, null) : database.newJob(getIdempotencyKey(), requestId);
     }
 
-    /** Runs a read that prepares the mutation. Its failure proves nothing about an earlier run with the same id or key. */
-    protected final <T> T readBeforeMutation(
-            VarveClient client, String database, @Nullable String idempotencyKey, Supplier<T> read) {
+    /** Calls {@link #runMutation}, and records {@code job} so that any later failure can print its identity. */
+    protected final Fields runJob(Job job) throws IOException {
+        getInvocation().recordMutation(new SentMutation(cluster, job));
+        Fields result;
         try {
-            return read.get();
-        } catch (RejectedException e) {
-            if (suppliedRequestId == null && idempotencyKey == null) {
-                throw e;
-            }
-            beginMutation(client, database, idempotencyKey);
-            throw new IllegalStateException(e.getMessage(), e);
+            result = job.runSteps(() -> runMutation(job));
+        } catch (IllegalArgumentException e) {
+            getInvocation().discardMutation();
+            throw e;
         }
+        if (!isDryRun()) {
+            result.add(
+                    "replayed", job.getCommit().filter(CommitResult::replayed).isPresent());
+        }
+        job.getCommit().ifPresent(commit -> reportIfUndone(getInvocation(), commit, result));
+        return result;
     }
 
-    /** Begins a transaction, lets {@code stager} stage blocks and build the commit, and commits. A failure aborts it. */
-    protected final CommitResult commitStaged(
-            VarveClient client,
-            String database,
-            @Nullable String idempotencyKey,
-            Function<Transaction, CommitBuilder> stager) {
-        // Only a job that an earlier process may have run has an uncertain outcome before its commit is sent (R11).
-        boolean isRepeatable = suppliedRequestId != null || idempotencyKey != null;
-        RequestId requestId = isRepeatable ? beginMutation(client, database, idempotencyKey) : null;
-        TransactionOptions options =
-                TransactionOptions.DEFAULT.withIdempotencyKey(idempotencyKey).withRequestId(requestId);
-        getInvocation().enableInterrupts();
-        try (Transaction transaction = client.getDatabase(database).beginTransaction(options)) {
-            transaction
-                    .getExistingCommit()
-                    .ifPresent(commit -> getInvocation()
-                            .printMessage("The job was committed as version " + commit.version()
-                                    + "; comparing the content without uploading it."));
-            CommitBuilder commit = stager.apply(transaction);
-            return (isRepeatable ? commit : commit.requestId(beginMutation(client, database, null))).commit();
-        } catch (UncertainOutcomeException e) {
-            throw getInvocation().getSentMutation() == null
-                    ? new IllegalStateException("Nothing was committed: " + e.getMessage(), e)
-                    : e;
+    /** Adds {@code undone} to {@code result}, with an explanation on stderr, if a later version undid {@code commit}. */
+    public static void reportIfUndone(Invocation invocation, CommitResult commit, Fields result) {
+        if (commit.undone()) {
+            result.add("undone", true);
+            invocation.printMessage("varve: The job was committed as version " + commit.version()
+                    + ", but a later version undid it by a restore, a drop or a truncation."
+                    + " To apply it again, use a new idempotency key or request id.");
         }
     }
 

@@ -1,14 +1,16 @@
 package io.varve.cli.command;
 
+import io.varve.client.Job;
 import io.varve.client.RequestIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A mutation that may have reached {@code cluster}. */
-public record SentMutation(ClusterOptions cluster, String database, RequestIdentity identity) {
-    /** Returns the shell command that makes the outcome final. */
-    String formatResolveCommand() {
+/** A job whose requests may have reached {@code cluster}. */
+public record SentMutation(ClusterOptions cluster, Job job) {
+    /** Returns the shell command that makes the outcome of {@code identity} final. */
+    String formatResolveCommand(RequestIdentity identity) {
+        String database = job.getDatabase().getName();
         List<String> words = new ArrayList<>();
         if (identity.requestId() != null) {
             addOption(words, "--request-id", identity.requestId().toString());

@@ -4,11 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.client.Database;
+import io.varve.client.Job;
 import io.varve.client.Snapshot;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -45,11 +49,24 @@ public final class SnapshotOptions {
         return time == null ? database.getSnapshot(requireNonNull(tag)) : database.getSnapshot(parseTime(time));
     }
 
-    /** Returns the selected version. A version number needs no read, so a mutation can be repeated after it expires. */
-    public long resolveVersion(Database database) {
-        return isSpecified() && version != null
-                ? version
-                : getSnapshot(database).getVersion();
+    /**
+     * Runs {@code mutation} on the selected version, and returns that version. A repeated {@code job} returns the first
+     * run's, even if the latest version, the time or the tag now selects another.
+     */
+    public long runOnVersion(Job job, List<String> arguments, LongFunction<?> mutation) {
+        if (isSpecified() && version != null) {
+            Object unused = mutation.apply(version);
+            return version;
+        }
+        List<String> selector =
+                List.of(Objects.toString(time == null ? null : parseTime(time), ""), Objects.toString(tag, ""));
+        AtomicLong selected = new AtomicLong();
+        job.runOnce(Stream.concat(arguments.stream(), selector.stream()).toList(), () -> {
+            selected.set(getSnapshot(job.getDatabase()).getVersion());
+            job.setResult(List.of(selected.get()));
+            return mutation.apply(selected.get());
+        });
+        return job.getResult().stream().findFirst().orElse(selected.get());
     }
 
     private static Instant parseTime(String text) {

@@ -2,7 +2,7 @@ package io.varve.cli.database;
 
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
-import io.varve.client.VarveClient;
+import io.varve.client.Job;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -12,7 +12,12 @@ final class DatabaseCreateCommand extends MutationCommand {
     private String name = "";
 
     @Override
-    protected Fields runMutation(VarveClient client) {
-        return describeCommit(client.createDatabase(name, beginMutation(client, name, null)));
+    protected String getDatabaseName() {
+        return name;
+    }
+
+    @Override
+    protected Fields runMutation(Job job) {
+        return describeCommit(job.createDatabase());
     }
 }

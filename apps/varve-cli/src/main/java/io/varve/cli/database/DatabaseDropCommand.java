@@ -3,8 +3,7 @@ package io.varve.cli.database;
 import io.varve.cli.command.ConfirmationOptions;
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
-import io.varve.client.VarveClient;
-import io.varve.protocol.RequestId;
+import io.varve.client.Job;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,14 +23,19 @@ final class DatabaseDropCommand extends MutationCommand {
     private ConfirmationOptions confirmation = new ConfirmationOptions();
 
     @Override
-    protected Fields runMutation(VarveClient client) {
+    protected String getDatabaseName() {
+        return name;
+    }
+
+    @Override
+    protected boolean isDryRun() {
+        return confirmation.isDryRun();
+    }
+
+    @Override
+    protected Fields runMutation(Job job) {
+        confirmation.requireConfirmation();
         return confirmation.runConfirmed(
-                name, () -> readBeforeMutation(client, name, null, client.getDatabase(name)::estimateDrop), () -> {
-                    RequestId requestId = beginMutation(client, name, null);
-                    return describeCommit(
-                            isForced
-                                    ? client.forceDropDatabase(name, requestId)
-                                    : client.dropDatabase(name, requestId));
-                });
+                name, job.getDatabase()::estimateDrop, () -> describeCommit(job.dropDatabase(isForced)));
     }
 }

@@ -7,11 +7,12 @@ import io.varve.cli.command.ConfirmationOptions;
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
+import io.varve.client.Job;
 import io.varve.client.RejectedException;
-import io.varve.client.VarveClient;
 import io.varve.protocol.v1.FailureCode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,17 @@ public final class ExpireCommand extends MutationCommand {
     private ConfirmationOptions confirmation = new ConfirmationOptions();
 
     @Override
-    protected Fields runMutation(VarveClient client) {
+    protected String getDatabaseName() {
+        return databaseName;
+    }
+
+    @Override
+    protected boolean isDryRun() {
+        return confirmation.isDryRun();
+    }
+
+    @Override
+    protected Fields runMutation(Job job) {
         checkArgument(
                 Stream.of(beforeVersion, keptVersionCount, minAge)
                                 .filter(Objects::nonNull)
@@ -52,14 +63,16 @@ public final class ExpireCommand extends MutationCommand {
                         == 1,
                 "Exactly one of --before-version, --keep-versions and --older-than is required");
         confirmation.requireConfirmation();
-        Database database = client.getDatabase(databaseName);
-        long version = readBeforeMutation(client, databaseName, null, () -> selectFirstKeptVersion(database));
+        Database database = job.getDatabase();
+        if (beforeVersion == null) {
+            job.setArguments(List.of("expire", String.valueOf(keptVersionCount), String.valueOf(minAge)));
+        }
+        long version = selectFirstKeptVersion(database);
         checkArgument(version >= 0, "--before-version is %s; expected at least 0", version);
         return confirmation.runConfirmed(
                 databaseName,
-                () -> readBeforeMutation(client, databaseName, null, () -> database.estimateExpiry(version)),
-                () -> new Fields()
-                        .add("horizon", database.expireVersions(version, beginMutation(client, databaseName, null))));
+                () -> database.estimateExpiry(version),
+                () -> new Fields().add("horizon", database.expireVersions(version)));
     }
 
     private long selectFirstKeptVersion(Database database) {

@@ -4,10 +4,11 @@ import io.varve.cli.command.MutationCommand;
 import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
-import io.varve.client.Database;
+import io.varve.client.Job;
 import io.varve.client.TagInfo;
 import io.varve.client.VarveClient;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -37,11 +38,16 @@ public final class TagCommand {
         private SnapshotOptions snapshotOptions = new SnapshotOptions();
 
         @Override
-        protected Fields runMutation(VarveClient client) {
-            Database database = client.getDatabase(databaseName);
-            long version =
-                    readBeforeMutation(client, databaseName, null, () -> snapshotOptions.resolveVersion(database));
-            return describeTag(database.createTag(name, version, beginMutation(client, databaseName, null)));
+        protected String getDatabaseName() {
+            return databaseName;
+        }
+
+        @Override
+        protected Fields runMutation(Job job) {
+            long taggedVersion = snapshotOptions.runOnVersion(
+                    job, List.of("tag", name), version -> job.getDatabase().createTag(name, version));
+            return describeTag(new TagInfo(
+                    name, taggedVersion, job.getCommit().orElseThrow().commitTime()));
         }
     }
 
@@ -68,8 +74,13 @@ public final class TagCommand {
         private String name = "";
 
         @Override
-        protected Fields runMutation(VarveClient client) {
-            long version = client.getDatabase(databaseName).deleteTag(name, beginMutation(client, databaseName, null));
+        protected String getDatabaseName() {
+            return databaseName;
+        }
+
+        @Override
+        protected Fields runMutation(Job job) {
+            long version = job.getDatabase().deleteTag(name);
             return new Fields().add("name", name).add("version", version);
         }
     }

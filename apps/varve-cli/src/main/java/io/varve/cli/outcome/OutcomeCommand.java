@@ -1,5 +1,7 @@
 package io.varve.cli.outcome;
 
+import io.varve.cli.command.Invocation;
+import io.varve.cli.command.MutationCommand;
 import io.varve.cli.command.ReadCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitResult;
@@ -20,16 +22,18 @@ public final class OutcomeCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        printResult(describeOutcome(client.getDatabase(database).getOutcome(identityOptions.getIdentity())));
+        printResult(describeOutcome(
+                getInvocation(), client.getDatabase(database).getOutcome(identityOptions.getIdentity())));
     }
 
-    static Fields describeOutcome(Outcome outcome) {
+    static Fields describeOutcome(Invocation invocation, Outcome outcome) {
         Fields fields = new Fields()
                 .add("outcome", outcome.state())
                 .add("version", outcome.commit().map(CommitResult::version).orElse(null));
         outcome.commit()
                 .ifPresent(
                         commit -> fields.add("request_id", commit.requestId()).add("commit_time", commit.commitTime()));
+        outcome.commit().ifPresent(commit -> MutationCommand.reportIfUndone(invocation, commit, fields));
         outcome.refusal()
                 .ifPresent(refusal -> fields.add("refusal", refusal.getCode()).add("message", refusal.getMessage()));
         return fields;

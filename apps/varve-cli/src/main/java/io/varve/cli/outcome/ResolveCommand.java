@@ -3,6 +3,8 @@ package io.varve.cli.outcome;
 import io.varve.cli.command.ClusterOptions;
 import io.varve.cli.command.SentMutation;
 import io.varve.cli.command.Subcommand;
+import io.varve.client.Job;
+import io.varve.client.RejectedException;
 import io.varve.client.RequestIdentity;
 import io.varve.client.VarveClient;
 import java.io.IOException;
@@ -25,9 +27,14 @@ public final class ResolveCommand extends Subcommand {
     protected void runCommand() throws IOException {
         RequestIdentity identity = identityOptions.getIdentity();
         try (VarveClient client = cluster.openClient()) {
-            getInvocation().recordMutation(new SentMutation(cluster, database, identity));
-            printResult(
-                    OutcomeCommand.describeOutcome(client.getDatabase(database).resolve(identity)));
+            Job job = client.getDatabase(database).newJob(identity.idempotencyKey(), identity.requestId());
+            getInvocation().recordMutation(new SentMutation(cluster, job));
+            printResult(OutcomeCommand.describeOutcome(
+                    getInvocation(), job.getDatabase().resolve(identity)));
+        } catch (RejectedException e) {
+            // The database name is invalid or has never been used.
+            getInvocation().discardMutation();
+            throw e;
         }
     }
 }

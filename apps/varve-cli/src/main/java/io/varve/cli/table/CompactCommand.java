@@ -2,25 +2,30 @@ package io.varve.cli.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.cli.command.CommitCommandBase;
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
+import io.varve.client.Job;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
-import io.varve.client.VarveClient;
 import io.varve.table.RewriteResult;
 import io.varve.table.Table;
 import io.varve.table.TableSchema;
+import io.varve.table.TableSnapshot;
+import io.varve.table.WriteOptions;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "compact", description = "Merges the small blocks of typed tables while appends continue.")
-public final class CompactCommand extends TableMutationCommand {
+public final class CompactCommand extends CommitCommandBase {
     @Parameters(index = "0", paramLabel = "DB", description = "The database.")
     private String databaseName = "";
 
@@ -36,12 +41,38 @@ public final class CompactCommand extends TableMutationCommand {
             description = "The delay between passes of --continuous. Default: 10s.")
     private Duration interval = Duration.ofSeconds(10);
 
-    private RewriteResult total = new RewriteResult(0, 0, 0, 0);
+    // The tables of the current job, unless it is repeatable.
+    private List<String> jobTables = List.of();
+    private RewriteResult total = new RewriteResult(0, 0, 0, 0, false, false);
 
     @Override
-    protected Fields runMutation(VarveClient client) {
+    protected String getDatabaseName() {
+        return databaseName;
+    }
+
+    @Override
+    protected Fields runMutation(Job job) {
+        job.runOnce(
+                Stream.concat(Stream.of("compact"), tables.stream()).toList(),
+                () -> Table.compactTables(
+                        job.getDatabase(),
+                        job.isRepeatable() ? selectTables(job.getDatabase()) : jobTables,
+                        WriteOptions.DEFAULT.withMessage(getMessage("Compact"))));
+        addResult(RewriteResult.fromJob(job, total.version()));
+        return TableMutationCommand.describeRewrite(total);
+    }
+
+    /** A key or a request id names one version. Without one, each table is compacted by its own jobs. */
+    @Override
+    protected Fields runJobs(Database database) throws IOException {
         checkArgument(interval.toMillis() > 0, "--interval is %s ms; expected at least 1 ms", interval.toMillis());
-        Database database = client.getDatabase(databaseName);
+        Job job = newJob(database);
+        if (job.isRepeatable()) {
+            checkArgument(
+                    !isContinuous,
+                    "--continuous makes many versions, so it takes no --idempotency-key or --request-id");
+            return runJob(job);
+        }
         getInvocation().enableInterrupts();
         try {
             compactTables(database);
@@ -55,10 +86,10 @@ public final class CompactCommand extends TableMutationCommand {
             }
         }
         boolean unused = Thread.interrupted();
-        return describeRewrite(total);
+        return TableMutationCommand.describeRewrite(total).add("replayed", false);
     }
 
-    private void runNextPass(Database database) {
+    private void runNextPass(Database database) throws IOException {
         try {
             Thread.sleep(interval.toMillis());
             compactTables(database);
@@ -70,21 +101,28 @@ public final class CompactCommand extends TableMutationCommand {
         }
     }
 
-    private void compactTables(Database database) {
+    /** Opens every named table, so that a wrong name fails the command before its first commit. */
+    private List<String> selectTables(Database database) {
         Snapshot snapshot = database.getSnapshot();
-        addResult(new RewriteResult(snapshot.getVersion(), 0, 0, 0));
-        List<String> names = tables.isEmpty()
+        addResult(new RewriteResult(snapshot.getVersion(), 0, 0, 0, false, false));
+        return tables.isEmpty()
                 ? snapshot.listTables().stream()
                         .filter(table -> TableSchema.fromTable(table).isPresent())
                         .map(TableInfo::getName)
                         .toList()
-                : tables;
-        for (String name : names) {
+                : tables.stream()
+                        .map(table -> TableSnapshot.open(snapshot, table).getName())
+                        .toList();
+    }
+
+    private void compactTables(Database database) throws IOException {
+        for (String name : selectTables(database)) {
+            jobTables = List.of(name);
             RewriteResult result;
             do {
-                result = new Table(database, name).compactBlocks(createWriteOptions(databaseName, null, "Compact"));
-                getInvocation().clearMutation();
-                addResult(result);
+                Job job = newJob(database);
+                runJob(job);
+                result = RewriteResult.fromJob(job, total.version());
                 if (result.removedBlockCount() > 0) {
                     getInvocation()
                             .printMessage("Version %s: merged %s blocks of '%s' into %s"
@@ -103,6 +141,8 @@ public final class CompactCommand extends TableMutationCommand {
                 result.version(),
                 0,
                 total.removedBlockCount() + result.removedBlockCount(),
-                total.addedBlockCount() + result.addedBlockCount());
+                total.addedBlockCount() + result.addedBlockCount(),
+                false,
+                false);
     }
 }

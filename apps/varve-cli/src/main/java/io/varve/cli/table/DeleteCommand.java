@@ -1,23 +1,20 @@
 package io.varve.cli.table;
 
 import io.varve.cli.output.Fields;
-import io.varve.client.Database;
-import io.varve.client.VarveClient;
+import io.varve.client.Job;
 import io.varve.sql.internal.query.RowPredicate;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.RewriteResult;
 import io.varve.table.RowBlock;
-import io.varve.table.Table;
 import io.varve.table.TableSnapshot;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "delete", description = "Deletes the rows that match a predicate, in one new version.")
 public final class DeleteCommand extends TableMutationCommand {
-    @Mixin
-    private TableArguments target = new TableArguments();
 
     @Option(
             names = "--where",
@@ -29,30 +26,49 @@ public final class DeleteCommand extends TableMutationCommand {
     @Option(names = "--dry-run", description = "Counts the matching rows, and changes nothing.")
     private boolean isDryRun;
 
+    private long readVersion;
+
     @Override
-    protected Fields runMutation(VarveClient client) {
-        CompletableFuture<SqlSession> pendingSession = SqlSession.openAsync();
-        Database database = client.getDatabase(target.database);
-        TableSnapshot table = TableSnapshot.open(database.getSnapshot(), target.table);
-        try (SqlSession session = pendingSession.join()) {
-            RowPredicate predicate = new RowPredicate(session, table, condition);
-            if (isDryRun) {
-                long rowCount = 0;
-                for (RowBlock block : table.scanBlocks(predicate.getRanges())) {
-                    rowCount += predicate.matchRows(block).cardinality();
-                }
-                return new Fields()
-                        .add("version", table.getVersion())
-                        .add("dry_run", true)
-                        .add("row_count", rowCount);
-            }
-            RewriteResult result = new Table(database, target.table)
-                    .deleteRows(
-                            table.getSchema(),
-                            predicate.getRanges(),
-                            predicate::matchRows,
-                            createWriteOptions(target.database, null, "Delete where " + condition));
-            return describeRewrite(result).add("row_count", result.deletedRowCount());
+    protected boolean isDryRun() {
+        return isDryRun;
+    }
+
+    @Override
+    protected Fields runMutation(Job job) {
+        if (isDryRun) {
+            return runWithPredicate(job, DeleteCommand::countRows);
         }
+        job.runOnce(
+                List.of("delete", target.table, condition),
+                () -> runWithPredicate(
+                        job,
+                        (table, predicate) -> getTable(job)
+                                .deleteRows(
+                                        table.getSchema(),
+                                        predicate.getRanges(),
+                                        predicate::matchRows,
+                                        createWriteOptions("Delete rows"))));
+        RewriteResult result = RewriteResult.fromJob(job, readVersion);
+        return describeRewrite(result).add("row_count", result.deletedRowCount());
+    }
+
+    private <T> T runWithPredicate(Job job, BiFunction<TableSnapshot, RowPredicate, T> action) {
+        CompletableFuture<SqlSession> pendingSession = SqlSession.openAsync();
+        TableSnapshot table = TableSnapshot.open(job.getDatabase().getSnapshot(), target.table);
+        readVersion = table.getVersion();
+        try (SqlSession session = pendingSession.join()) {
+            return action.apply(table, new RowPredicate(session, table, condition));
+        }
+    }
+
+    private static Fields countRows(TableSnapshot table, RowPredicate predicate) {
+        long rowCount = 0;
+        for (RowBlock block : table.scanBlocks(predicate.getRanges())) {
+            rowCount += predicate.matchRows(block).cardinality();
+        }
+        return new Fields()
+                .add("version", table.getVersion())
+                .add("dry_run", true)
+                .add("row_count", rowCount);
     }
 }

@@ -2,23 +2,18 @@ package io.varve.cli.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
-import io.varve.client.VarveClient;
+import io.varve.client.Job;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
-import io.varve.table.Table;
 import io.varve.table.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "create", description = "Creates a typed table with no rows.")
 final class TableCreateCommand extends TableMutationCommand {
-    @Mixin
-    private TableArguments target = new TableArguments();
 
     @Parameters(
             index = "2..*",
@@ -28,11 +23,9 @@ final class TableCreateCommand extends TableMutationCommand {
     private List<String> definitions = new ArrayList<>();
 
     @Override
-    protected Fields runMutation(VarveClient client) {
-        return MutationCommand.describeCommit(new Table(client.getDatabase(target.database), target.table)
-                .create(
-                        new TableSchema(parseColumns(definitions)),
-                        createWriteOptions(target.database, null, "Create table")));
+    protected Fields runMutation(Job job) {
+        return describeCommit(
+                getTable(job).create(new TableSchema(parseColumns(definitions)), createWriteOptions("Create table")));
     }
 
     static List<Column> parseColumns(List<String> definitions) {

@@ -1,51 +1,29 @@
 package io.varve.cli.table;
 
-import com.google.common.base.Ascii;
-import io.varve.cli.command.ClusterOptions;
-import io.varve.cli.command.SentMutation;
-import io.varve.cli.command.Subcommand;
+import io.varve.cli.command.CommitCommandBase;
 import io.varve.cli.output.Fields;
-import io.varve.client.RequestIdentity;
-import io.varve.client.VarveClient;
-import io.varve.protocol.RequestId;
+import io.varve.client.Job;
 import io.varve.table.RewriteResult;
+import io.varve.table.Table;
 import io.varve.table.WriteOptions;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
-/** The base of commands that change tables. They may send several commits, so they take no {@code --request-id}. */
-abstract class TableMutationCommand extends Subcommand {
+/** The base of commands that change one typed table. */
+abstract class TableMutationCommand extends CommitCommandBase {
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Option(
-            names = {"-m", "--message"},
-            paramLabel = "TEXT",
-            description = "The message that the history shows.")
-    private @Nullable String message;
-
-    abstract Fields runMutation(VarveClient client) throws IOException;
+    TableArguments target = new TableArguments();
 
     @Override
-    protected final void runCommand() throws IOException {
-        try (VarveClient client = cluster.openClient()) {
-            printResult(runMutation(client));
-        }
+    protected final String getDatabaseName() {
+        return target.database;
     }
 
-    /** Returns options that record each commit before it is sent, so that any later failure can print its id. */
-    final WriteOptions createWriteOptions(String database, @Nullable String idempotencyKey, String defaultMessage) {
-        return new WriteOptions(message == null ? Ascii.truncate(defaultMessage, 500, "...") : message, () -> {
-            RequestId requestId = RequestId.generate();
-            recordMutation(database, new RequestIdentity(requestId, idempotencyKey));
-            return requestId;
-        });
+    final Table getTable(Job job) {
+        return new Table(job.getDatabase(), target.table);
     }
 
-    final void recordMutation(String database, RequestIdentity identity) {
-        getInvocation().recordMutation(new SentMutation(cluster, database, identity));
+    final WriteOptions createWriteOptions(String defaultMessage) {
+        return WriteOptions.DEFAULT.withMessage(getMessage(defaultMessage));
     }
 
     static Fields describeRewrite(RewriteResult result) {

@@ -2,7 +2,7 @@ package io.varve.cli.transaction;
 
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
-import io.varve.client.VarveClient;
+import io.varve.client.Job;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -15,8 +15,12 @@ final class TransactionAbortCommand extends MutationCommand {
     private String id = "";
 
     @Override
-    protected Fields runMutation(VarveClient client) {
-        return TransactionDescribeCommand.describeTransaction(
-                client.getDatabase(database).abortTransaction(id, beginMutation(client, database, null)));
+    protected String getDatabaseName() {
+        return database;
+    }
+
+    @Override
+    protected Fields runMutation(Job job) {
+        return TransactionDescribeCommand.describeTransaction(job.getDatabase().abortTransaction(id));
     }
 }

@@ -50,6 +50,9 @@ public final class Committer {
 
     /** Decides a commit without a transaction. A large one throws {@link IncompleteCommitException} until its last step. */
     public static Response decideCommit(Decision decision, Request request) {
+        if (request.getJob().hasSummary() && request.getCommit().equals(Commit.getDefaultInstance())) {
+            return Databases.commitEmptyJob(decision, request);
+        }
         if (SteppedCommitter.mayNeedSteps(request)) {
             return SteppedCommitter.decideCommit(decision, request, 0, index -> Collections.emptyIterator());
         }

@@ -109,6 +109,19 @@ public final class Databases {
         return database;
     }
 
+    /** Returns whether {@code name} has or had a database. */
+    public static boolean hasEverExisted(IndexView view, String name) {
+        return findEntry(view, name) != null;
+    }
+
+    /** Answers the commit of a job that had nothing to change. The receipt has the latest version. */
+    public static Response commitEmptyJob(Decision decision, Request request) {
+        DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
+        return Response.newBuilder()
+                .setReceipt(newReceipt(request, database.getVersion(), decision.getWallTimeMillis()))
+                .build();
+    }
+
     /** Returns whether the database that had {@code version} was dropped. */
     public static boolean isDroppedSince(IndexView view, String name, long version) {
         DatabaseEntry database = findEntry(view, name);

@@ -1,6 +1,7 @@
 package io.varve.engine.ledger;
 
 import io.varve.engine.catalog.Databases;
+import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
@@ -32,9 +33,9 @@ public final class Deduplicator {
         LedgerEntry recorded =
                 id == null ? null : RequestLedger.getEntry(decision.getView(), request.getDatabase(), id);
         if (recorded != null) {
-            return replayRequest(request, recorded);
+            return replayRequest(decision.getView(), request, recorded);
         }
-        Response response = request.getLogPosition() < keyEntry.getFencePosition()
+        Response response = IdempotencyKeys.isSuperseded(keyEntry, request, getOwner(request))
                 ? newSupersededResponse(request, keyEntry)
                 : executeMutation(decision, request, mutation);
         if (id != null) {
@@ -53,6 +54,12 @@ public final class Deduplicator {
         String key = request.getIdempotencyKey();
         try {
             Response response = mutation.apply(decision, request);
+            if (request.getJob().hasSummary() && response.hasReceipt() && !response.getReplayed()) {
+                response = response.toBuilder()
+                        .setReceipt(response.getReceipt().toBuilder()
+                                .setJob(request.getJob().getSummary()))
+                        .build();
+            }
             if (!key.isEmpty()) {
                 IdempotencyKeys.recordCommit(decision, request, response.getReceipt());
             }
@@ -63,8 +70,12 @@ public final class Deduplicator {
             }
             decision.discardEffects();
             Failure.Builder refusal = e.getFailure().toBuilder();
+            if (request.getJob().getRetriesConflicts() && Failures.isConflict(refusal.getCode())) {
+                throw new FailureException(refusal.setOutcomeClass(OutcomeClass.NOT_ADMITTED));
+            }
             if (!key.isEmpty()) {
-                refusal.setLogPosition(IdempotencyKeys.recordFence(decision, request.getDatabase(), key));
+                refusal.setLogPosition(
+                        IdempotencyKeys.recordFence(decision, request.getDatabase(), key, getOwner(request)));
             }
             return Failures.newResponse(refusal);
         }
@@ -73,8 +84,8 @@ public final class Deduplicator {
     private static Response replayKey(IndexView view, Request request, KeyEntry entry) {
         CommitReceipt receipt = entry.getReceipt();
         boolean isDropped = Databases.isDroppedSince(view, request.getDatabase(), receipt.getVersion());
-        if (!isDropped && entry.getContentDigest().equals(RequestDigests.digestContent(request))) {
-            return Response.newBuilder().setReplayed(true).setReceipt(receipt).build();
+        if (!isDropped && RequestDigests.matchesContent(entry.getContentDigest(), request)) {
+            return newReplay(view, request, Response.newBuilder().setReceipt(receipt));
         }
         String message = "Idempotency key '" + request.getIdempotencyKey() + "' was committed as version "
                 + receipt.getVersion() + (isDropped ? " before the database was dropped" : " with other content");
@@ -82,10 +93,9 @@ public final class Deduplicator {
                 Failures.newFailure(FailureCode.ALREADY_COMMITTED, message).setExistingCommit(receipt));
     }
 
-    private static Response replayRequest(Request request, LedgerEntry entry) {
-        if (entry.getRequestDigest().isEmpty()
-                || entry.getRequestDigest().equals(RequestDigests.digestRequest(request))) {
-            return entry.getResponse().toBuilder().setReplayed(true).build();
+    private static Response replayRequest(IndexView view, Request request, LedgerEntry entry) {
+        if (entry.getRequestDigest().isEmpty() || RequestDigests.matchesRequest(entry.getRequestDigest(), request)) {
+            return newReplay(view, request, entry.getResponse().toBuilder());
         }
         Failure.Builder failure = Failures.newFailure(
                 FailureCode.REQUEST_ID_REUSED,
@@ -96,9 +106,20 @@ public final class Deduplicator {
         return Failures.newResponse(failure);
     }
 
+    private static Response newReplay(IndexView view, Request request, Response.Builder recorded) {
+        return recorded.setReplayed(true)
+                .setUndone(recorded.hasReceipt() && UndoneCommits.isUndone(view, request, recorded.getReceipt()))
+                .build();
+    }
+
+    private static String getOwner(Request request) {
+        return request.getCommit().getTransaction().getOwner();
+    }
+
     private static Response newSupersededResponse(Request request, KeyEntry entry) {
-        String message = "Idempotency key '" + request.getIdempotencyKey() + "' was fenced at log position "
-                + entry.getFencePosition() + ", after this call's log position " + request.getLogPosition();
+        String message = "Idempotency key '" + request.getIdempotencyKey()
+                + "' was resolved, or another run of it was refused, after this run began: the fence is at log position "
+                + entry.getFencePosition() + ", and the request has " + request.getLogPosition();
         return Failures.newResponse(
                 Failures.newFailure(FailureCode.SUPERSEDED, message).setLogPosition(entry.getFencePosition()));
     }

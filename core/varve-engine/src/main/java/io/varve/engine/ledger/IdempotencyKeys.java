@@ -29,10 +29,20 @@ final class IdempotencyKeys {
         ENTRIES.put(decision.getBatch(), encodeKey(request.getDatabase(), request.getIdempotencyKey()), entry);
     }
 
-    /** Supersedes every call with {@code key} that began before this decision. Returns the position of the fence. */
-    static long recordFence(Decision decision, String database, String key) {
+    /** Returns whether the key was fenced after the run that sent {@code request} began, other than by {@code owner} itself. */
+    static boolean isSuperseded(KeyEntry entry, Request request, String owner) {
+        return request.getLogPosition() < entry.getFencePosition()
+                && (owner.isEmpty() || !owner.equals(entry.getExemptOwner()));
+    }
+
+    /**
+     * Supersedes every run with {@code key} that began before this decision, except that of the transaction owner
+     * {@code exemptOwner}, which may be empty. Returns the position of the fence.
+     */
+    static long recordFence(Decision decision, String database, String key, String exemptOwner) {
         KeyEntry entry = KeyEntry.newBuilder()
                 .setFencePosition(decision.getLogPosition())
+                .setExemptOwner(exemptOwner)
                 .build();
         ENTRIES.put(decision.getBatch(), encodeKey(database, key), entry);
         return entry.getFencePosition();

@@ -1,5 +1,7 @@
 package io.varve.engine.ledger;
 
+import io.varve.engine.catalog.Databases;
+import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
@@ -7,80 +9,155 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.Query;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeReport;
+import io.varve.protocol.v1.OutcomeReport.State;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TransactionDescriptor;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up and settles the outcome of a request id or an idempotency key. */
+/** Looks up and settles the outcome of a request id, an idempotency key or a transaction. */
 public final class Outcomes {
-    private Outcomes() {}
+    private final TransactionOutcomes transactions;
 
-    public static Response getOutcome(Query query, Request request) {
-        query.requireWholeLog();
-        return Response.newBuilder()
-                .setOutcome(findRecords(query.getView(), request).toReport())
-                .build();
+    public Outcomes(TransactionOutcomes transactions) {
+        this.transactions = transactions;
     }
 
-    /** Reports the commit if there is one. Otherwise ensures that no attempt sent so far can take effect. */
-    public static Response resolveOutcome(Decision decision, Request request) {
-        Records records = findRecords(decision.getView(), request);
+    public Response getOutcome(Query query, Request request) {
+        query.requireWholeLog();
+        Records records =
+                findRecords(query.getView(), request, request.getGetOutcome().getTransactionId());
+        return describeOutcome(query.getView(), request, records, records.toReport());
+    }
+
+    /** Reports the commit if there is one. Otherwise ensures that no run that has begun so far can take effect. */
+    public Response resolveOutcome(Decision decision, Request request) {
+        IndexView view = decision.getView();
+        Records records = findRecords(view, request, request.getResolve().getTransactionId());
         OutcomeReport.Builder report = records.toReport();
-        if (report.getState() == OutcomeReport.State.COMMITTED) {
-            return Response.newBuilder().setOutcome(report).build();
+        if (report.getState() == State.COMMITTED) {
+            return describeOutcome(view, request, records, report);
         }
         if (!records.key().isEmpty()) {
-            report.setLogPosition(IdempotencyKeys.recordFence(decision, request.getDatabase(), records.key()));
+            String owner = request.getResolve().getExemptOwner();
+            String exemptOwner = IdempotencyKeys.isSuperseded(records.keyEntry(), request, owner) ? "" : owner;
+            report.setLogPosition(
+                    IdempotencyKeys.recordFence(decision, request.getDatabase(), records.key(), exemptOwner));
         }
-        if (report.getState() == OutcomeReport.State.NOT_FOUND) {
-            report.setState(OutcomeReport.State.CANCELLED);
-            RequestId id = RequestLedger.parseId(request);
-            if (id != null && RequestLedger.isCovered(decision.getView(), id)) {
-                Response refusal = Failures.newResponse(
-                        FailureCode.REQUEST_CANCELLED, "Request " + id + " was cancelled by a resolve call");
-                RequestLedger.putEntry(
-                        decision.getBatch(),
-                        request.getDatabase(),
-                        id,
-                        LedgerEntry.newBuilder().setResponse(refusal).build());
+        if (records.transaction().getState() == TransactionDescriptor.State.OPEN) {
+            transactions.abortTransaction(
+                    decision, request.getDatabase(), records.transaction().getId());
+        }
+        RequestId id = records.unusedId();
+        if (id != null) {
+            Response refusal = Failures.newResponse(
+                    FailureCode.REQUEST_CANCELLED,
+                    "Request " + id + " was cancelled by a resolve call or a failed run; use a new request id");
+            RequestLedger.putEntry(
+                    decision.getBatch(),
+                    request.getDatabase(),
+                    id,
+                    LedgerEntry.newBuilder().setResponse(refusal).build());
+        }
+        if (report.getState() == State.NOT_FOUND) {
+            report.setState(State.CANCELLED);
+        }
+        return describeOutcome(view, request, records, report);
+    }
+
+    private static Response describeOutcome(
+            IndexView view, Request request, Records records, OutcomeReport.Builder report) {
+        String database = request.getDatabase();
+        if (report.getResponse().hasReceipt()) {
+            CommitReceipt receipt = report.getResponse().getReceipt();
+            report.getResponseBuilder().setUndone(UndoneCommits.isUndone(view, request, receipt));
+            report.setDatabaseDropped(
+                    records.keyEntry().hasReceipt() && Databases.isDroppedSince(view, database, receipt.getVersion()));
+        } else if (!report.hasResponse() && !Databases.hasEverExisted(view, database)) {
+            // Under a misspelled name, any state would suggest that the job never ran.
+            Response failure = Failures.newResponse(
+                    Failures.newFailure(FailureCode.DATABASE_NOT_FOUND, "Database '" + database + "' does not exist")
+                            .setLogPosition(report.getLogPosition()));
+            if (!records.key().isEmpty() || report.getState() == State.NOT_FOUND) {
+                return failure;
             }
+            // The id may be that of the database's creation, which is then cancelled.
+            report.setResponse(failure);
         }
         return Response.newBuilder().setOutcome(report).build();
     }
 
-    private static Records findRecords(IndexView view, Request request) {
+    private Records findRecords(IndexView view, Request request, String transactionId) {
+        String database = request.getDatabase();
         String key = request.getIdempotencyKey();
         RequestId id = RequestLedger.parseId(request);
+        TransactionDescriptor transaction = findTransaction(view, request, transactionId);
+        // The ledger entry under a transaction's id is that of its begin request, which says nothing about its commit.
         // A key is kept forever, so it settles a request whose id is below the horizon.
-        LedgerEntry ledgerEntry = id != null && (key.isEmpty() || RequestLedger.isCovered(view, id))
-                ? RequestLedger.getEntry(view, request.getDatabase(), id)
-                : null;
-        if (key.isEmpty() && ledgerEntry != null) {
-            key = ledgerEntry.getIdempotencyKey();
+        if (id == null
+                || id.toString().equalsIgnoreCase(transaction.getId())
+                || !(key.isEmpty() || RequestLedger.isCovered(view, id))) {
+            return new Records(key, IdempotencyKeys.getEntry(view, database, key), null, null, transaction);
         }
-        return new Records(key, IdempotencyKeys.getEntry(view, request.getDatabase(), key), ledgerEntry);
+        LedgerEntry entry = RequestLedger.getEntry(view, database, id);
+        if (entry != null && entry.getResponse().getTransaction().getOwner().equals(request.getRequestId())) {
+            // The id is that of a begin or resume request, and so names an owner of the transaction.
+            Request unnamed = request.toBuilder().clearRequestId().build();
+            return findRecords(
+                    view, unnamed, entry.getResponse().getTransaction().getId());
+        }
+        if (key.isEmpty() && entry != null) {
+            key = entry.getIdempotencyKey();
+        }
+        return new Records(
+                key, IdempotencyKeys.getEntry(view, database, key), entry, entry == null ? id : null, transaction);
     }
 
+    /** Returns the transaction that {@code transactionId} or else the request id names, or the default instance. */
+    private TransactionDescriptor findTransaction(IndexView view, Request request, String transactionId) {
+        String id = transactionId.isEmpty() ? request.getRequestId() : transactionId;
+        TransactionDescriptor transaction =
+                id.isEmpty() ? null : transactions.findTransaction(view, request.getDatabase(), id);
+        if (transaction == null
+                && !transactionId.isEmpty()
+                && request.getIdempotencyKey().isEmpty()) {
+            RequestLedger.requireCovered(view, RequestId.parse(transactionId));
+        }
+        return transaction == null ? TransactionDescriptor.getDefaultInstance() : transaction;
+    }
+
+    /** {@code unusedId} is the request id if it has no ledger entry and could still execute. */
     private record Records(
-            String key, KeyEntry keyEntry, @Nullable LedgerEntry ledgerEntry) {
+            String key,
+            KeyEntry keyEntry,
+            @Nullable LedgerEntry ledgerEntry,
+            @Nullable RequestId unusedId,
+            TransactionDescriptor transaction) {
         OutcomeReport.Builder toReport() {
             OutcomeReport.Builder report = OutcomeReport.newBuilder().setLogPosition(keyEntry.getFencePosition());
-            if (keyEntry.hasReceipt()) {
-                return report.setState(OutcomeReport.State.COMMITTED)
-                        .setResponse(Response.newBuilder().setReceipt(keyEntry.getReceipt()));
+            if (keyEntry.hasReceipt() || transaction.hasReceipt()) {
+                CommitReceipt receipt = keyEntry.hasReceipt() ? keyEntry.getReceipt() : transaction.getReceipt();
+                return report.setState(State.COMMITTED)
+                        .setResponse(Response.newBuilder().setReceipt(receipt));
+            }
+            if (ledgerEntry != null && !ledgerEntry.getResponse().hasFailure()) {
+                return report.setState(State.COMMITTED).setResponse(ledgerEntry.getResponse());
+            }
+            if (unusedId != null || transaction.getState() == TransactionDescriptor.State.OPEN) {
+                return report.setState(State.NOT_FOUND);
             }
             if (ledgerEntry == null) {
-                return report.setState(OutcomeReport.State.NOT_FOUND);
+                boolean isCancelled = key.isEmpty() ? !transaction.getId().isEmpty() : keyEntry.getFencePosition() > 0;
+                return report.setState(isCancelled ? State.CANCELLED : State.NOT_FOUND);
             }
             Response response = ledgerEntry.getResponse();
-            if (Failures.hasCode(response, FailureCode.REQUEST_CANCELLED)
-                    || Failures.hasCode(response, FailureCode.SUPERSEDED)) {
-                return report.setState(OutcomeReport.State.CANCELLED);
-            }
-            return report.setState(response.hasFailure() ? OutcomeReport.State.REFUSED : OutcomeReport.State.COMMITTED)
-                    .setResponse(response);
+            return Failures.hasCode(response, FailureCode.REQUEST_CANCELLED)
+                            || Failures.hasCode(response, FailureCode.SUPERSEDED)
+                    ? report.setState(State.CANCELLED)
+                    : report.setState(State.REFUSED).setResponse(response);
         }
     }
 }

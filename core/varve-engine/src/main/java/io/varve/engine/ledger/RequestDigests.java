@@ -2,6 +2,7 @@ package io.varve.engine.ledger;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Requests;
@@ -15,8 +16,59 @@ import java.util.Comparator;
 public final class RequestDigests {
     private RequestDigests() {}
 
-    /** Digests what a job does: its tables, block content and removals. */
+    /** Digests what a job does, for its key or its transaction. */
     public static ByteString digestContent(Request request) {
+        return request.getJob().hasSummary() ? digestJob(request) : digestChanges(request);
+    }
+
+    /** Returns whether {@code request} has the content for which {@link #digestContent} returned {@code stored}. */
+    public static boolean matchesContent(ByteString stored, Request request) {
+        return matchesJob(stored, request) || matchesDigest(stored, digestChanges(request));
+    }
+
+    /** Digests all of the caller's arguments, for its request id. */
+    static ByteString digestRequest(Request request) {
+        return request.getJob().hasSummary() ? digestJob(request) : digestFields(request);
+    }
+
+    static boolean matchesRequest(ByteString stored, Request request) {
+        return matchesJob(stored, request) || matchesDigest(stored, digestFields(request));
+    }
+
+    private static boolean matchesJob(ByteString stored, Request request) {
+        return request.getJob().hasSummary() && stored.equals(digestJob(request));
+    }
+
+    /** Compares the block metadata suffix only if both digests have one. Those of store format 1 have none. */
+    private static boolean matchesDigest(ByteString stored, ByteString computed) {
+        return !stored.isEmpty() && (stored.startsWith(computed) || computed.startsWith(stored));
+    }
+
+    private static ByteString digestJob(Request request) {
+        return BlockCodec.encodeHash(Hashing.murmur3_128()
+                .hashStream()
+                .putInt(request.getOperationCase().getNumber())
+                .putString(request.getIdempotencyKey())
+                .putByteArray(request.getJob().getSummary().getArgumentsDigest().toByteArray())
+                .get());
+    }
+
+    /** Returns a digest of the added blocks' metadata, or an empty string if the request omits that of its staged blocks. */
+    private static ByteString digestBlockMetadata(Request request) {
+        long digest = 0;
+        for (TableChange change : Requests.getChanges(request)) {
+            if (change.getStagedBlockCount() > 0 && !change.hasStagedMetadataDigest()) {
+                return ByteString.EMPTY;
+            }
+            long tableDigest =
+                    BlockCodec.extendMetadataDigest(change.getStagedMetadataDigest(), change.getAddedBlocksList());
+            // A sum does not depend on the order of the tables.
+            digest += tableDigest * (Hashing.xxh3_64().hashCharsToLong(change.getTable()) | 1);
+        }
+        return ByteString.copyFrom(Longs.toByteArray(digest));
+    }
+
+    private static ByteString digestChanges(Request request) {
         HashStream128 stream = Hashing.murmur3_128().hashStream();
         Requests.getChanges(request).stream()
                 .sorted(Comparator.comparing(TableChange::getTable))
@@ -24,11 +76,10 @@ public final class RequestDigests {
         if (request.hasRestore()) {
             stream.putLong(request.getRestore().getVersion());
         }
-        return BlockCodec.encodeHash(stream.get());
+        return BlockCodec.encodeHash(stream.get()).concat(digestBlockMetadata(request));
     }
 
-    /** Digests all of the caller's arguments. */
-    static ByteString digestRequest(Request request) {
+    private static ByteString digestFields(Request request) {
         HashStream128 stream = Hashing.murmur3_128().hashStream();
         stream.putInt(request.getOperationCase().getNumber()).putString(request.getIdempotencyKey());
         for (TableChange change : Requests.getChanges(request)) {
@@ -54,10 +105,12 @@ public final class RequestDigests {
                     .clearRequestId()
                     .clearLogPosition()
                     .clearInternal()
+                    .clearJob()
                     .build()
                     .toByteArray());
         }
-        return BlockCodec.encodeHash(stream.get());
+        ByteString digest = BlockCodec.encodeHash(stream.get());
+        return request.getCommit().hasTransaction() ? digest.concat(digestBlockMetadata(request)) : digest;
     }
 
     private static void putContent(HashStream128 stream, TableChange change) {

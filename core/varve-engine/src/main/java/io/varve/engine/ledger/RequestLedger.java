@@ -47,8 +47,8 @@ public final class RequestLedger {
         return id.getIssueTimeMillis() >= ShardCounter.LEDGER_HORIZON.get(view);
     }
 
-    /** Returns the entry of {@code id}, or null if it provably never ran. Fails below the horizon (R8). */
-    static @Nullable LedgerEntry getEntry(IndexView view, String database, RequestId id) {
+    /** Fails with {@code LEDGER_EXPIRED} if {@code id} is below the horizon (R8). */
+    static void requireCovered(IndexView view, RequestId id) {
         if (!isCovered(view, id)) {
             throw new FailureException(
                     FailureCode.LEDGER_EXPIRED,
@@ -56,6 +56,11 @@ public final class RequestLedger {
                             + ", before the ledger horizon "
                             + Instant.ofEpochMilli(ShardCounter.LEDGER_HORIZON.get(view)));
         }
+    }
+
+    /** Returns the entry of {@code id}, or null if it provably never ran. Fails below the horizon. */
+    static @Nullable LedgerEntry getEntry(IndexView view, String database, RequestId id) {
+        requireCovered(view, id);
         return LEDGER.get(view, encodeKey(database, id));
     }
 

@@ -17,6 +17,7 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Query;
 import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.transaction.StoredTransactionOutcomes;
 import io.varve.engine.transaction.TransactionQueries;
 import io.varve.engine.transaction.Transactions;
 import io.varve.protocol.Failures;
@@ -33,12 +34,13 @@ import org.slf4j.LoggerFactory;
 /** Maps each request to the function that answers it, and each exception to a failure response. */
 final class Operations {
     private static final Logger LOGGER = LoggerFactory.getLogger(Operations.class);
+    private static final Outcomes OUTCOMES = new Outcomes(StoredTransactionOutcomes.INSTANCE);
 
     private Operations() {}
 
     static Response decideMutation(Decision decision, Request request) {
         if (request.hasResolve()) {
-            return Outcomes.resolveOutcome(decision, request);
+            return OUTCOMES.resolveOutcome(decision, request);
         }
         Response response = Deduplicator.executeOnce(decision, request, Operations::executeMutation);
         if (request.getCommit().hasTransaction() && response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
@@ -91,7 +93,7 @@ final class Operations {
             case GET_TRANSACTION -> TransactionQueries.getTransaction(query, request);
             case LIST_TRANSACTIONS -> TransactionQueries.listTransactions(query, request);
             case LIST_BATCHES -> TransactionQueries.listBatches(query, request);
-            case GET_OUTCOME -> Outcomes.getOutcome(query, request);
+            case GET_OUTCOME -> OUTCOMES.getOutcome(query, request);
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a read");
         };
     }

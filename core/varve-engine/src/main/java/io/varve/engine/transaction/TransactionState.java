@@ -40,15 +40,20 @@ final class TransactionState {
         return stored == null ? null : new TransactionState(key.database(), stored);
     }
 
-    /** Returns an open or closed transaction. Only one below the ledger horizon can have been forgotten (R13). */
-    static TransactionState load(IndexView view, TransactionKey key) {
+    static @Nullable TransactionState find(IndexView view, TransactionKey key) {
         TransactionState open = findOpen(view, key);
         if (open != null) {
             return open;
         }
         TransactionEntry closed = CLOSED.get(view, key.encodeKey());
-        if (closed != null) {
-            return new TransactionState(key.database(), closed);
+        return closed == null ? null : new TransactionState(key.database(), closed);
+    }
+
+    /** Returns an open or closed transaction. Only one below the ledger horizon can have been forgotten (R13). */
+    static TransactionState load(IndexView view, TransactionKey key) {
+        TransactionState transaction = find(view, key);
+        if (transaction != null) {
+            return transaction;
         }
         throw RequestLedger.isCovered(view, RequestId.parse(key.id()))
                 ? new FailureException(

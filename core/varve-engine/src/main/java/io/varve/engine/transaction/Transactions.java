@@ -1,9 +1,9 @@
 package io.varve.engine.transaction;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.SteppedCommitter;
+import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.JournalEntry;
 import io.varve.engine.format.TransactionEntry;
 import io.varve.engine.index.IndexView;
@@ -103,12 +103,12 @@ public final class Transactions {
     public static Response commitTransaction(Decision decision, Request request) {
         Commit commit = request.getCommit();
         TransactionState transaction = loadTransaction(decision, request, commit.getTransaction());
-        ByteString contentDigest = RequestDigests.digestContent(request);
         // A key that gets here is not the one that committed the transaction, and a success would consume it.
-        if (contentDigest.equals(transaction.entry.getContentDigest())
+        if (RequestDigests.matchesContent(transaction.entry.getContentDigest(), request)
                 && request.getIdempotencyKey().isEmpty()) {
             return Response.newBuilder()
                     .setReplayed(true)
+                    .setUndone(UndoneCommits.isUndone(decision.getView(), request, transaction.descriptor.getReceipt()))
                     .setReceipt(transaction.descriptor.getReceipt())
                     .build();
         }
@@ -125,7 +125,7 @@ public final class Transactions {
                 transaction.descriptor.getMinSequence(),
                 firstIndex -> Journals.scanEntries(decision.getView(), transaction.key, firstIndex));
         transaction.descriptor.setReceipt(response.getReceipt());
-        transaction.entry.setContentDigest(contentDigest);
+        transaction.entry.setContentDigest(RequestDigests.digestContent(request));
         transaction.closeAs(decision, TransactionDescriptor.State.COMMITTED);
         return response;
     }

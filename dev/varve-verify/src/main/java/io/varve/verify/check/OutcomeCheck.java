@@ -39,6 +39,8 @@ final class OutcomeCheck {
         for (RecordedCall call : database.calls()) {
             if (call.call() instanceof LookUp lookUp && call.result() instanceof LedgerState state) {
                 check.checkLookUp(call, lookUp, state);
+            } else if (call.call() instanceof LookUp && call.hasError(FailureCode.DATABASE_NOT_FOUND)) {
+                check.checkNeverExisted(call);
             } else if (call.call() instanceof ClientCall.TransactionCall step && call.hasError(ErrorClass.REJECTED)) {
                 check.checkFence(call, step.key());
             }
@@ -90,7 +92,10 @@ final class OutcomeCheck {
         }
     }
 
-    /** After {@code call} was told that the job failed, no call that had ended before it may commit the job (R10). */
+    /**
+     * After {@code call} was told that the job failed, no call that had ended before it may commit the job, and neither may
+     * another owner's run that had begun (R10).
+     */
     private void checkFence(RecordedCall call, String key) {
         ObservedVersion version = log.versionsByKey.get(key);
         if (version == null) {
@@ -100,6 +105,17 @@ final class OutcomeCheck {
         if (hadEnded || wasVisibleBefore(version, call)) {
             context.reportViolation(
                     REJECTED_BUT_APPLIED, "An earlier call committed a job that was reported as failed", call, version);
+        }
+        String owner = version.writer == null ? "" : version.writer.write.owner();
+        RecordedCall start = log.runStartsByOwner.get(owner);
+        if (start != null
+                && !owner.equals(call.call().owner())
+                && context.isBefore(start.completeNanos(), call.invokeNanos())) {
+            context.reportViolation(
+                    REJECTED_BUT_APPLIED,
+                    "A run that had begun committed a job that was reported as failed",
+                    call,
+                    version);
         }
     }
 
@@ -123,7 +139,9 @@ final class OutcomeCheck {
         if (version == null || version.writer == null || !(version.writer.write instanceof CommitEdits committed)) {
             return;
         }
-        boolean isSameContent = getContent(committed).equals(getContent(commit));
+        boolean isSameContent = commit.jobArguments().isEmpty()
+                ? getContent(committed).equals(getContent(commit))
+                : commit.jobArguments().equals(committed.jobArguments());
         if (call.result() instanceof Receipt) {
             if (!isSameContent) {
                 context.reportViolation(WRONG_IDENTITY, "A replay returned a commit with other content", call, version);
@@ -138,11 +156,18 @@ final class OutcomeCheck {
     private void checkLookUp(RecordedCall call, LookUp lookUp, LedgerState state) {
         ObservedVersion versionOfId = log.versionsByRequestId.get(lookUp.requestId());
         ObservedVersion version = lookUp.key().isEmpty() ? versionOfId : log.versionsByKey.get(lookUp.key());
+        ObservedVersion versionOfTransaction = log.versionsByTransaction.get(lookUp.transactionId());
         switch (state.state()) {
             case COMMITTED -> {
-                if (version == null
-                        || !(state.result() instanceof Receipt receipt)
-                        || receipt.version() != version.getNumber()) {
+                // With both a key and a transaction, only a manifest shows which of them a receipt belongs to.
+                boolean isAmbiguous =
+                        !lookUp.key().isEmpty() && !lookUp.transactionId().isEmpty();
+                ObservedVersion reported =
+                        state.result() instanceof Receipt receipt ? log.versions.get(receipt.version()) : null;
+                if (reported == null
+                        || !(reported == version
+                                || reported == versionOfTransaction
+                                || (isAmbiguous && reported.writer == null))) {
                     context.reportViolation(WRONG_IDENTITY, "A lookup returned another request's commit", call);
                 }
             }
@@ -159,10 +184,22 @@ final class OutcomeCheck {
                 if (versionOfId != null) {
                     context.reportViolation(
                             REJECTED_BUT_APPLIED, "A refused or cancelled request took effect", call, versionOfId);
+                } else if (versionOfTransaction != null) {
+                    context.reportViolation(
+                            REJECTED_BUT_APPLIED,
+                            "A transaction that resolve reported as failed committed",
+                            call,
+                            versionOfTransaction);
                 } else if (lookUp.resolve()) {
                     checkFence(call, lookUp.key());
                 }
             }
+        }
+    }
+
+    private void checkNeverExisted(RecordedCall call) {
+        if (timeline.observed.getValueBefore(call.invokeNanos()) >= 0) {
+            context.reportViolation(STALE_READ, "A lookup missed the creation of its database", call);
         }
     }
 

@@ -92,6 +92,10 @@ final class TransactionCheck {
             }
         }
         boolean mayBeAborted = wasInvokedBy(TransactionStep.ABORT, owner -> true, first)
+                || calls.stream()
+                        .anyMatch(call -> call.call() instanceof ClientCall.LookUp lookUp
+                                && lookUp.resolve()
+                                && !context.isBefore(first.completeNanos(), call.invokeNanos()))
                 || timeline.mayBeAbsent(calls.get(0).invokeNanos(), first.completeNanos());
         if (isExpired || !mayBeAborted) {
             checkLeases(first);
@@ -155,7 +159,9 @@ final class TransactionCheck {
                         call,
                         version);
             }
-            boolean isRefusedCommit = call.call() instanceof CommitEdits && FailureCodes.isRefusal(call.result());
+            boolean isRefusedCommit = call.call() instanceof CommitEdits
+                    && FailureCodes.isRefusal(call.result())
+                    && !call.isRetryableConflict();
             if (isRefusedCommit
                     && version.writer != null
                     && (isCommitted

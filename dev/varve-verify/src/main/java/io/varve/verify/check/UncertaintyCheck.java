@@ -8,6 +8,7 @@ import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.RecordedCall;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,11 +20,13 @@ final class UncertaintyCheck {
     private static final long ROUNDING_MILLIS = 2;
 
     private final RunContext context;
+    private final Map<String, RecordedCall> runStartsByOwner;
     private final ListMultimap<String, RecordedCall> fencingCallsByKey = ArrayListMultimap.create();
     private final ListMultimap<String, RecordedCall> stalePositionCallsByProcess = ArrayListMultimap.create();
 
     private UncertaintyCheck(DatabaseHistory database) {
         context = database.context();
+        runStartsByOwner = database.log().runStartsByOwner;
         for (RecordedCall call : database.calls()) {
             if (call.call().isMutation() && !call.call().key().isEmpty()) {
                 fencingCallsByKey.put(call.call().key(), call);
@@ -74,6 +77,14 @@ final class UncertaintyCheck {
             // A transaction's id is the request id of its begin. After a backward clock jump, it is the newer id.
             ageMillis = Math.max(ageMillis, getAgeMillis(call, call.call().transactionId()));
         }
+        if (call.call() instanceof ClientCall.CommitEdits commit
+                && !commit.jobArguments().isEmpty()) {
+            // All attempts of a job have one id.
+            ageMillis = Math.max(
+                    ageMillis,
+                    TimeUnit.NANOSECONDS.toMillis(
+                            call.invokeNanos() - findRunStart(call).invokeNanos()));
+        }
         ageMillis += TimeUnit.NANOSECONDS.toMillis(call.completeNanos() - call.invokeNanos());
         return ageMillis + context.options.maxClockSkewMillis() + ROUNDING_MILLIS
                 >= context.options.ledgerRetentionMillis();
@@ -91,7 +102,20 @@ final class UncertaintyCheck {
                                 && !context.isBefore(call.completeNanos(), other.invokeNanos())
                                 && (other.hasError(FailureCode.SUPERSEDED)
                                         ? isRepetitionOf(call, other)
-                                        : mayFenceAfter(other, call.invokeNanos())));
+                                        : mayFenceAfter(
+                                                other, findRunStart(call).invokeNanos())));
+    }
+
+    /** Returns the call that read the log position of {@code call}: its own, or one that opened a transaction of its run. */
+    private RecordedCall findRunStart(RecordedCall call) {
+        if (call.call() instanceof ClientCall.CommitEdits commit
+                && !commit.jobArguments().isEmpty()) {
+            return fencingCallsByKey.get(commit.key()).stream()
+                    .filter(other -> other.process().equals(call.process()))
+                    .findFirst()
+                    .orElse(call);
+        }
+        return runStartsByOwner.getOrDefault(call.call().owner(), call);
     }
 
     /** A superseded call fences nothing, but a later call with its request id or transaction can repeat its outcome. */

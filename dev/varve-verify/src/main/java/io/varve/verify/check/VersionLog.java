@@ -33,6 +33,9 @@ final class VersionLog {
     final Map<String, ObservedVersion> versionsByKey = new HashMap<>();
     final Map<String, ObservedVersion> versionsByRequestId = new HashMap<>();
     final Map<String, ObservedVersion> versionsByTransaction = new HashMap<>();
+    /** The begin or resume call that named the key of each transaction owner's run. */
+    final Map<String, RecordedCall> runStartsByOwner = new HashMap<>();
+
     private final RunContext context;
 
     VersionLog(RunContext context, List<RecordedCall> calls) {
@@ -44,6 +47,9 @@ final class VersionLog {
                 addReceipt(call, receipt);
             } else if (call.result() instanceof CallResult.VersionList list) {
                 list.versions().forEach(entry -> addManifest(call, entry));
+            } else if (call.result() instanceof CallResult.TransactionState state
+                    && !call.call().key().isEmpty()) {
+                runStartsByOwner.putIfAbsent(state.owner(), call);
             }
         }
     }

@@ -63,7 +63,10 @@ public sealed interface ClientCall {
         }
     }
 
-    /** Commits {@code edits}, at most one for each table. They include a transaction's staged blocks. */
+    /**
+     * Commits {@code edits}, at most one for each table. They include a transaction's staged blocks. With {@code
+     * jobArguments}, it is one attempt of a job that retries conflicts, and whose runs compute different edits.
+     */
     record CommitEdits(
             String label,
             String requestId,
@@ -71,8 +74,20 @@ public sealed interface ClientCall {
             List<TableEdit> edits,
             @Nullable Precondition precondition,
             String transactionId,
-            String owner)
-            implements Write {}
+            String owner,
+            String jobArguments)
+            implements Write {
+        public CommitEdits(
+                String label,
+                String requestId,
+                String key,
+                List<TableEdit> edits,
+                @Nullable Precondition precondition,
+                String transactionId,
+                String owner) {
+            this(label, requestId, key, edits, precondition, transactionId, owner, "");
+        }
+    }
 
     /** Commits the content of {@code version} again. */
     record RestoreVersion(String label, String requestId, long version) implements Write {}
@@ -118,8 +133,12 @@ public sealed interface ClientCall {
     /** Requires that {@code tables} did not change after {@code version} or, if there are none, exactly that version. */
     record Precondition(long version, List<String> tables) {}
 
-    /** Calls {@code resolve} or {@code getOutcome}. */
-    record LookUp(boolean resolve, String requestId, String key) implements ClientCall {}
+    /** Calls {@code resolve} or {@code getOutcome}. An exception of {@code transactionId}, if any, supplied the identity. */
+    record LookUp(boolean resolve, String requestId, String key, String transactionId) implements ClientCall {
+        public LookUp(boolean resolve, String requestId, String key) {
+            this(resolve, requestId, key, "");
+        }
+    }
 
     /** Any call on a transaction but its commit. A begin has no transaction id yet. */
     record TransactionCall(TransactionStep step, String transactionId, String owner, String key)

@@ -1,5 +1,6 @@
 package io.varve.verify.history;
 
+import io.varve.protocol.Failures;
 import io.varve.protocol.v1.FailureCode;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,17 @@ public record RecordedCall(
         @Nullable CallResult result) {
 
     public boolean hasError(CallResult.ErrorClass errorClass) {
-        return result instanceof CallResult.Thrown thrown && thrown.errorClass() == errorClass;
+        return result instanceof CallResult.Thrown thrown
+                && thrown.errorClass() == errorClass
+                && !isRetryableConflict();
+    }
+
+    /** Whether the call is an attempt of a job that met a conflict, which is no outcome of that job yet (R9). */
+    public boolean isRetryableConflict() {
+        return call instanceof ClientCall.CommitEdits commit
+                && !commit.jobArguments().isEmpty()
+                && result instanceof CallResult.Thrown thrown
+                && Failures.isConflict(thrown.code());
     }
 
     public boolean hasError(FailureCode code) {

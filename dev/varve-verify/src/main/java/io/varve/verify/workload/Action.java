@@ -19,6 +19,7 @@ enum Action {
     RESEND(RetryActions::resendRequest),
     IMPORT(ImportActions::runImport),
     STAGED_REWRITE(ImportActions::rewriteBlocks),
+    DELETE_JOB(ImportActions::runDeleteJob),
     LEASE_RACE(ImportActions::raceWithExpiry),
     TAKE_OVER(ImportActions::takeOverImport),
     TAG(HistoryActions::tagVersion),

@@ -2,8 +2,10 @@ package io.varve.verify.workload;
 
 import static io.varve.verify.history.AsyncLoop.continueIfPresent;
 
+import io.varve.client.Job;
 import io.varve.client.TransactionInfo;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,28 +30,51 @@ final class ImportActions {
                         .thenCompose(result -> result.isPresent()
                                 ? CompletableFuture.completedFuture(result)
                                 : owner.commitImport(null));
-            default -> owner.commitImport(null);
+            case 6 -> owner.resolveKey().thenCompose(unused -> owner.commitAndResolve(1));
+            default -> owner.commitAndResolve(2);
         });
     }
 
     /** Replaces blocks by staged blocks, as a large delete or compaction does, and aborts if the commit fails. */
     static CompletableFuture<?> rewriteBlocks(Tenant tenant) {
-        return CommitActions.runOnListedTable(
+        return rewriteBlocks(
+                tenant, lease -> StagedImport.beginImport(tenant, lease, ""), owner -> CompletableFuture.allOf());
+    }
+
+    /** Runs a keyed delete, which other workers run too and compute from other versions. */
+    static CompletableFuture<?> runDeleteJob(Tenant tenant) {
+        String key = "delete-" + RetryActions.selectSlot(tenant) / 2;
+        Job job = tenant.database.newJob(key, null);
+        job.setArguments(List.of(key));
+        job.enableConflictRetries();
+        Function<Duration, CompletableFuture<Optional<StagedImport>>> opener =
+                lease -> StagedImport.beginAttempt(tenant, lease, job, key);
+        Function<StagedImport, CompletableFuture<?>> resolver = owner -> tenant.lookUpOutcome(job.getIdentity(), true);
+        return rewriteBlocks(
                 tenant,
-                listing -> continueIfPresent(
-                        StagedImport.beginImport(
-                                tenant,
-                                tenant.worker.options.lease().plusMillis(tenant.random.nextInt(VARIANT_COUNT)),
-                                ""),
-                        owner -> releaseAfter(
-                                owner,
-                                owner.stageBlocks(StagedImport.BLOCKS_PER_TABLE
-                                                * (CommitPlan.TABLES.indexOf(listing.table()) + 1))
-                                        .thenCompose(unused -> owner.commitRewrite(
-                                                listing, CommitActions.selectRemovedBlocks(tenant, listing)))
-                                        .thenCompose(result -> result.isPresent()
-                                                ? CompletableFuture.allOf()
-                                                : CompletableFuture.allOf(owner.abortImport())))));
+                opener,
+                owner -> owner.hasConflict() ? rewriteBlocks(tenant, opener, resolver) : resolver.apply(owner));
+    }
+
+    private static CompletableFuture<?> rewriteBlocks(
+            Tenant tenant,
+            Function<Duration, CompletableFuture<Optional<StagedImport>>> opener,
+            Function<StagedImport, CompletableFuture<?>> failureHandler) {
+        return CommitActions.runOnListedTable(tenant, listing -> {
+            Duration lease = tenant.worker.options.lease().plusMillis(tenant.random.nextInt(VARIANT_COUNT));
+            int blockCount = StagedImport.BLOCKS_PER_TABLE * (CommitPlan.TABLES.indexOf(listing.table()) + 1);
+            return continueIfPresent(
+                    opener.apply(lease),
+                    owner -> releaseAfter(
+                            owner,
+                            owner.stageBlocks(blockCount)
+                                    .thenCompose(unused -> owner.commitRewrite(
+                                            listing, CommitActions.selectRemovedBlocks(tenant, listing)))
+                                    .thenCompose(result -> result.isPresent()
+                                            ? CompletableFuture.allOf()
+                                            : CompletableFuture.allOf(owner.abortImport()
+                                                    .thenCompose(unused -> failureHandler.apply(owner))))));
+        });
     }
 
     /** Holds a transaction for up to three leases, with or without renewals, and then tries to commit it. */

@@ -37,7 +37,7 @@ public enum Mix {
         return switch (action) {
             case LEASE_RACE -> 1;
             case UPLOAD, RECREATE, TAKE_OVER, TAG, RESTORE, EXPIRE, WATCH -> 2;
-            case METADATA, STAGED_REWRITE, CLEAR_TABLE, READ_HISTORY -> 3;
+            case METADATA, STAGED_REWRITE, DELETE_JOB, CLEAR_TABLE, READ_HISTORY -> 3;
             case REPLACE_BLOCKS, JOB, IMPORT, READ_LATEST, READ_OLD -> 5;
             case APPEND, CONDITIONAL_COMMIT, CONTESTED_JOB, SAVED_REQUEST, SHARED_REQUEST, RESEND, READ_VERSION -> 10;
         };

@@ -2,10 +2,16 @@ package io.varve.verify.workload;
 
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
+import io.varve.client.Job;
+import io.varve.client.RejectedException;
+import io.varve.client.RequestIdentity;
 import io.varve.client.Savepoint;
 import io.varve.client.Transaction;
 import io.varve.client.TransactionInfo;
 import io.varve.client.TransactionOptions;
+import io.varve.client.UncertainOutcomeException;
+import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Futures;
 import io.varve.verify.history.CallResult;
 import io.varve.verify.history.CallResults;
 import io.varve.verify.history.ClientCall;
@@ -37,6 +43,8 @@ final class StagedImport {
     private final Transaction transaction;
     private final String key;
     private int blockCount;
+    private String jobArguments = "";
+    private volatile @Nullable Throwable commitError;
 
     private StagedImport(Tenant tenant, Transaction transaction, Duration lease, String key) {
         this.tenant = tenant;
@@ -52,6 +60,19 @@ final class StagedImport {
                 new TransactionCall(TransactionStep.BEGIN, "", "", key),
                 lease,
                 tenant.database::beginTransactionAsync);
+    }
+
+    /** Begins one attempt of {@code job}, whose only argument is its {@code key}. */
+    static CompletableFuture<Optional<StagedImport>> beginAttempt(Tenant tenant, Duration lease, Job job, String key) {
+        return openImport(
+                        tenant,
+                        new TransactionCall(TransactionStep.BEGIN, "", "", key),
+                        lease,
+                        job.getDatabase()::beginTransactionAsync)
+                .thenApply(result -> {
+                    result.ifPresent(attempt -> attempt.jobArguments = key);
+                    return result;
+                });
     }
 
     static CompletableFuture<Optional<StagedImport>> resumeImport(
@@ -138,6 +159,29 @@ final class StagedImport {
         return commitEdits(listStagedEdits(), expectedVersion);
     }
 
+    /** Repeats an uncertain commit up to {@code attemptCount} times in all, and then resolves the last exception's identity. */
+    CompletableFuture<?> commitAndResolve(int attemptCount) {
+        return commitImport(null).thenCompose(result -> {
+            if (!(commitError instanceof UncertainOutcomeException uncertain)) {
+                return CompletableFuture.allOf();
+            }
+            return attemptCount > 1
+                    ? CompletableFuture.allOf(commitAndResolve(attemptCount - 1))
+                    : tenant.lookUpOutcome(uncertain.request(), true, getId());
+        });
+    }
+
+    boolean hasConflict() {
+        return commitError instanceof RejectedException error && Failures.isConflict(error.getCode());
+    }
+
+    /** Resolves the job's key, as an operator does who takes this run for dead. */
+    CompletableFuture<?> resolveKey() {
+        return key.isEmpty()
+                ? CompletableFuture.allOf()
+                : tenant.lookUpOutcome(RequestIdentity.ofIdempotencyKey(key), true);
+    }
+
     /** Commits the staged blocks, and removes {@code removedBlockIds} from the listed table, which must have staged blocks. */
     CompletableFuture<Optional<CommitResult>> commitRewrite(
             RecordingReader.TableListing listing, List<Long> removedBlockIds) {
@@ -180,8 +224,11 @@ final class StagedImport {
             precondition = new ClientCall.Precondition(expectedVersion, List.of());
         }
         return tenant.sendWrite(
-                new ClientCall.CommitEdits(label, "", key, edits, precondition, getId(), transaction.getOwner()),
-                builder::commitAsync);
+                new ClientCall.CommitEdits(
+                        label, "", key, edits, precondition, getId(), transaction.getOwner(), jobArguments),
+                () -> builder.commitAsync()
+                        .whenComplete(
+                                (result, error) -> commitError = error == null ? null : Futures.unwrapCause(error)));
     }
 
     private static CompletableFuture<Optional<StagedImport>> openImport(

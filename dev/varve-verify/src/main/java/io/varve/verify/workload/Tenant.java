@@ -87,11 +87,16 @@ final class Tenant {
     }
 
     CompletableFuture<Void> lookUpOutcome(RequestIdentity identity, boolean resolve) {
+        return lookUpOutcome(identity, resolve, "");
+    }
+
+    CompletableFuture<Void> lookUpOutcome(RequestIdentity identity, boolean resolve, String transactionId) {
         return CompletableFuture.allOf(recordCall(
                 new ClientCall.LookUp(
                         resolve,
                         Objects.toString(identity.requestId(), ""),
-                        Objects.toString(identity.idempotencyKey(), "")),
+                        Objects.toString(identity.idempotencyKey(), ""),
+                        transactionId),
                 () -> resolve ? database.resolveAsync(identity) : database.getOutcomeAsync(identity),
                 CallResults::convertOutcome));
     }

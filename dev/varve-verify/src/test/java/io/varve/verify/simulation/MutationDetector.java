@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Runs the scenario tests and the simulation inside the class loader of one {@link RuleMutation}. */
 public final class MutationDetector {
     private static final List<Class<? extends ScenarioTestBase>> SCENARIO_CLASSES =
-            List.of(PublicFailureTest.class, RuleScenarioTest.class, MultiKeySlotTest.class);
+            List.of(PublicFailureTest.class, RuleScenarioTest.class, MultiKeySlotTest.class, JobOutcomeTest.class);
 
     private MutationDetector() {}
 

@@ -1,0 +1,24 @@
+package io.varve.engine.transaction;
+
+import io.varve.engine.index.IndexView;
+import io.varve.engine.ledger.TransactionOutcomes;
+import io.varve.engine.state.Decision;
+import io.varve.protocol.v1.TransactionDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a lookup or a resolve of a transaction's id answer for all of its commit attempts (R13). */
+public enum StoredTransactionOutcomes implements TransactionOutcomes {
+    INSTANCE;
+
+    @Override
+    public @Nullable TransactionDescriptor findTransaction(IndexView view, String database, String id) {
+        TransactionState transaction = TransactionState.find(view, new TransactionKey(database, id));
+        return transaction == null ? null : transaction.descriptor.build();
+    }
+
+    @Override
+    public void abortTransaction(Decision decision, String database, String id) {
+        TransactionState.load(decision.getView(), new TransactionKey(database, id))
+                .closeAs(decision, TransactionDescriptor.State.ABORTED);
+    }
+}
