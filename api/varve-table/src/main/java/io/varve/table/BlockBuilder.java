@@ -1,15 +1,11 @@
 package io.varve.table;
 
-import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
-import org.apache.arrow.vector.BitVector;
-import org.apache.arrow.vector.BitVectorHelper;
+import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -21,13 +17,17 @@ final class BlockBuilder implements AutoCloseable {
 
     private final VectorSchemaRoot rows;
     private final List<RowRange> deferredRanges = new ArrayList<>();
+    private final List<Column> columns;
     private int rowCount;
+    private int copiedRowCount;
     private long dataBits;
 
     private record RowRange(VectorSchemaRoot source, int start, int count) {}
 
-    BlockBuilder(Schema schema, BufferAllocator allocator) {
-        rows = VectorSchemaRoot.create(schema, allocator);
+    BlockBuilder(List<Column> columns, BufferAllocator allocator) {
+        this.columns = columns;
+        rows = VectorSchemaRoot.create(
+                new Schema(columns.stream().map(Column::toField).toList()), allocator);
     }
 
     boolean isEmpty() {
@@ -43,42 +43,28 @@ final class BlockBuilder implements AutoCloseable {
         int maxCount = source.getRowCount() - start;
         while (count < maxCount) {
             int middle = (count + maxCount + 1) >>> 1;
-            if (dataBits + countBits(source, start, middle) <= 8L * TARGET_BYTES) {
+            if (dataBits + countBits(source.getFieldVectors(), start, middle) <= 8L * TARGET_BYTES) {
                 count = middle;
             } else {
                 maxCount = middle - 1;
             }
         }
-        dataBits += countBits(source, start, count);
+        dataBits += countBits(source.getFieldVectors(), start, count);
         rowCount += count;
-        if (isImmutable) {
+        // Arrow copies the offsets of a list to retain it, so deferring would save nothing.
+        if (isImmutable && columns.stream().noneMatch(column -> column.type().isNested())) {
             deferredRanges.add(new RowRange(source.slice(0), start, count));
         } else {
-            buildRows();
-            copyRange(new RowRange(source, start, count), rowCount - count);
+            copyDeferredRanges();
+            copyRange(new RowRange(source, start, count));
         }
         return count;
     }
 
     /** Returns the rows, which are valid until {@link #close}. */
     VectorSchemaRoot buildRows() {
-        int offset = rows.getRowCount();
-        for (FieldVector vector : rows.getFieldVectors()) {
-            if (offset == 0) {
-                vector.setInitialCapacity(rowCount);
-                vector.allocateNew();
-            }
-            if (vector instanceof BaseVariableWidthVector strings) {
-                // copyValues writes every offset, so Arrow need not.
-                strings.setLastSet(rowCount - 1);
-            }
-        }
+        copyDeferredRanges();
         rows.setRowCount(rowCount);
-        for (RowRange range : deferredRanges) {
-            copyRange(range, offset);
-            offset += range.count();
-        }
-        releaseRanges();
         return rows;
     }
 
@@ -93,90 +79,43 @@ final class BlockBuilder implements AutoCloseable {
         deferredRanges.clear();
     }
 
-    private void copyRange(RowRange range, int offset) {
-        for (int column = 0; column < rows.getFieldVectors().size(); column++) {
-            copyValues(range.source().getVector(column), range.start(), rows.getVector(column), offset, range.count());
-        }
+    private void copyDeferredRanges() {
+        deferredRanges.forEach(this::copyRange);
+        releaseRanges();
     }
 
-    private static long countBits(VectorSchemaRoot source, int start, int count) {
-        long bits = 0;
-        for (FieldVector vector : source.getFieldVectors()) {
-            if (vector instanceof BaseVariableWidthVector) {
-                bits += 33L * count + 8L * (getOffset(vector, start + count) - getOffset(vector, start));
-            } else {
-                bits += (1L + Math.max(1, 8 * ((BaseFixedWidthVector) vector).getTypeWidth())) * count;
+    private void copyRange(RowRange range) {
+        for (int index = 0; index < columns.size(); index++) {
+            FieldVector target = rows.getVector(index);
+            ColumnType type = columns.get(index).type();
+            if (copiedRowCount == 0 && !type.isNested()) {
+                target.setInitialCapacity(rowCount);
+                target.allocateNew();
             }
+            new VectorAppender(range.source().getVector(index), target, type, ArrowRows.NO_DICTIONARIES)
+                    .appendRange(range.start(), copiedRowCount, range.count());
+        }
+        copiedRowCount += range.count();
+    }
+
+    private static long countBits(List<FieldVector> vectors, int start, int count) {
+        long bits = 0;
+        for (int index = 0; index < vectors.size() && count > 0; index++) {
+            FieldVector vector = vectors.get(index);
+            if (vector instanceof ExtensionTypeVector<?> extension) {
+                vector = extension.getUnderlyingVector();
+            }
+            if (vector instanceof BaseFixedWidthVector values) {
+                bits += (1L + Math.max(1, 8 * values.getTypeWidth())) * count;
+                continue;
+            }
+            int elementStart = VectorAppender.getElementOffset(vector, start);
+            int elementCount = VectorAppender.getElementOffset(vector, start + count) - elementStart;
+            bits += 33L * count
+                    + (vector instanceof BaseVariableWidthVector
+                            ? 8L * elementCount
+                            : countBits(vector.getChildrenFromFields(), elementStart, elementCount));
         }
         return bits;
-    }
-
-    /** Copies runs of non-null values only, because the source may hold arbitrary bytes under a null. */
-    private static void copyValues(FieldVector source, int start, FieldVector target, int offset, int count) {
-        boolean hasNulls = source.getNullCount() > 0;
-        int index = 0;
-        while (index < count) {
-            int end = hasNulls ? index : count;
-            while (end < count && !source.isNull(start + end)) {
-                end++;
-            }
-            if (end > index) {
-                copyRun(source, start + index, target, offset + index, end - index);
-                setBits(target.getValidityBuffer(), offset + index, offset + end);
-            }
-            if (end < count && target instanceof BaseVariableWidthVector) {
-                target.getOffsetBuffer().setInt(4L * (offset + end + 1), getOffset(target, offset + end));
-            }
-            index = end + 1;
-        }
-    }
-
-    private static void copyRun(FieldVector source, int start, FieldVector target, int offset, int count) {
-        if (target instanceof BaseVariableWidthVector strings) {
-            int sourceOffset = getOffset(source, start);
-            int targetOffset = getOffset(target, offset);
-            long length = (long) getOffset(source, start + count) - sourceOffset;
-            if (strings.getByteCapacity() < targetOffset + length) {
-                strings.reallocDataBuffer(2 * (targetOffset + length));
-            }
-            target.getDataBuffer().setBytes(targetOffset, source.getDataBuffer(), sourceOffset, length);
-            int[] offsets = new int[count];
-            viewOffsets(source, start + 1, count).get(offsets);
-            for (int index = 0; index < count; index++) {
-                offsets[index] += targetOffset - sourceOffset;
-            }
-            viewOffsets(target, offset + 1, count).put(offsets);
-        } else if (target instanceof BitVector) {
-            for (int index = 0; index < count; index++) {
-                target.copyFrom(start + index, offset + index, source);
-            }
-        } else {
-            long width = ((BaseFixedWidthVector) target).getTypeWidth();
-            target.getDataBuffer().setBytes(offset * width, source.getDataBuffer(), start * width, count * width);
-        }
-    }
-
-    private static void setBits(ArrowBuf bitmap, int start, int end) {
-        int index = start;
-        while (index < end) {
-            int byteCount = index % 8 == 0 ? (end - index) / 8 : 0;
-            if (byteCount > 0) {
-                bitmap.setOne(index / 8L, (long) byteCount);
-                index += 8 * byteCount;
-            } else {
-                BitVectorHelper.setBit(bitmap, index++);
-            }
-        }
-    }
-
-    static IntBuffer viewOffsets(FieldVector vector, int start, int count) {
-        return vector.getOffsetBuffer()
-                .nioBuffer(4L * start, 4 * count)
-                .order(ByteOrder.nativeOrder())
-                .asIntBuffer();
-    }
-
-    private static int getOffset(FieldVector vector, int row) {
-        return vector.getOffsetBuffer().getInt(4L * row);
     }
 }

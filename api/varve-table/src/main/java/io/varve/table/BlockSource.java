@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import io.varve.client.BlockInfo;
+import io.varve.client.RejectedException;
 import io.varve.client.StoredBlock;
 import io.varve.protocol.BufferPool;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,12 @@ final class BlockSource {
 
     private byte[] decompressContent(StoredBlock block) {
         byte[] buffer = BufferPool.acquireBuffer(info.getUncompressedSize());
-        block.decompressInto(buffer);
+        try {
+            block.decompressInto(buffer);
+        } catch (RejectedException e) {
+            // The node has verified the stored bytes, so the block was already invalid when it was committed.
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
         return buffer;
     }
 }

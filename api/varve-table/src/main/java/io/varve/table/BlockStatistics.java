@@ -1,70 +1,110 @@
 package io.varve.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.client.BlockInfo;
 import io.varve.protocol.Limits;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
+import java.util.Map;
 
-/** The metadata of a block: its row count, and the bounds of as many columns as fit. */
-final class BlockStatistics {
+/**
+ * The metadata of a block: its row count, and the bounds of as many columns as fit.
+ *
+ * @param bounds the least and the greatest sort key, by stored name
+ */
+record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
     private static final int FORMAT_MARKER = 0x56544231; // "VTB1"
     private static final int HEADER_BYTES = 8;
     private static final int MAX_METADATA_BYTES = 4096;
     private static final int MAX_ENTRY_BYTES = 3 + Limits.MAX_NAME_BYTES + 2 * SortKeys.MAX_KEY_BYTES;
 
-    private BlockStatistics() {}
-
-    static byte[] computeMetadata(VectorSchemaRoot rows) {
+    static byte[] computeMetadata(ArrowBlock block) {
         ByteBuffer metadata =
-                ByteBuffer.allocate(MAX_METADATA_BYTES).putInt(FORMAT_MARKER).putInt(rows.getRowCount());
-        for (FieldVector vector : rows.getFieldVectors()) {
+                ByteBuffer.allocate(MAX_METADATA_BYTES).putInt(FORMAT_MARKER).putInt(block.getRowCount());
+        for (ArrowArray array : block.getColumns().values()) {
             if (metadata.remaining() < MAX_ENTRY_BYTES) {
                 break;
             }
-            List<byte[]> bounds = SortKeys.computeBounds(vector);
+            List<byte[]> bounds = SortKeys.computeBounds(array);
             if (!bounds.isEmpty()) {
-                writeBytes(metadata, vector.getName().getBytes(UTF_8));
+                writeBytes(metadata, array.field().getName().getBytes(UTF_8));
                 bounds.forEach(key -> writeBytes(metadata, key));
             }
         }
         return Arrays.copyOf(metadata.array(), metadata.position());
     }
 
-    static int getRowCount(BlockInfo block) {
-        return openMetadata(block).getInt();
+    static boolean hasHeader(ByteBuffer metadata) {
+        return metadata.remaining() >= HEADER_BYTES && metadata.getInt() == FORMAT_MARKER;
     }
 
-    /** Returns false only if {@code block} has no value of {@code column} in {@code range}. */
-    static boolean mayOverlap(BlockInfo block, Column column, ColumnRange range) {
-        ByteBuffer metadata = openMetadata(block).position(HEADER_BYTES);
-        while (metadata.hasRemaining()) {
-            String name = new String(readBytes(metadata), UTF_8);
-            byte[] minimum = readBytes(metadata);
-            byte[] maximum = readBytes(metadata);
-            if (name.equals(column.name())) {
-                byte[] lowerKey =
-                        SortKeys.encodeValue(column.type(), range.lowerBound()).orElse(maximum);
-                byte[] upperKey =
-                        SortKeys.encodeValue(column.type(), range.upperBound()).orElse(minimum);
-                return Arrays.compareUnsigned(lowerKey, maximum) <= 0 && Arrays.compareUnsigned(upperKey, minimum) >= 0;
+    /** Throws {@link IllegalArgumentException} if {@code bytes} are not the metadata of a typed block. */
+    static BlockStatistics parseMetadata(byte[] bytes) {
+        ByteBuffer metadata = ByteBuffer.wrap(bytes);
+        checkArgument(
+                hasHeader(metadata),
+                "it is a raw block in a typed table: its metadata does not start with 'VTB1' and a row count");
+        int rowCount = metadata.getInt();
+        checkArgument(rowCount >= 0, "its metadata has the negative row count %s", rowCount);
+        Map<String, List<byte[]>> bounds = new HashMap<>();
+        try {
+            while (metadata.hasRemaining()) {
+                bounds.put(new String(readBytes(metadata), UTF_8), List.of(readBytes(metadata), readBytes(metadata)));
             }
+        } catch (BufferUnderflowException e) {
+            throw new IllegalArgumentException("its metadata ends within the bounds of a column", e);
         }
-        return true;
+        return new BlockStatistics(rowCount, bounds);
     }
 
-    private static ByteBuffer openMetadata(BlockInfo block) {
-        ByteBuffer metadata = ByteBuffer.wrap(block.getMetadata());
-        if (metadata.remaining() < HEADER_BYTES || metadata.getInt() != FORMAT_MARKER) {
-            throw new TableException(
-                    "Block %d, added in version %d, is a raw block in a typed table; remove it to read the table"
-                            .formatted(block.getId(), block.getAddedVersion()));
+    /** Like {@link #parseMetadata}, but throws a {@link TableException} that names {@code block}. */
+    static BlockStatistics ofBlock(String table, BlockInfo block) {
+        try {
+            return parseMetadata(block.getMetadata());
+        } catch (IllegalArgumentException e) {
+            throw RowBlock.describeInvalidBlock(table, block, e);
         }
-        return metadata;
+    }
+
+    void checkRowCount(ArrowBlock block) {
+        checkArgument(
+                block.getRowCount() == rowCount,
+                "it has %s rows, and its metadata says %s",
+                block.getRowCount(),
+                rowCount);
+    }
+
+    /** Bounds that omit a value would make a query skip it. */
+    void checkBounds(ArrowArray array) {
+        List<byte[]> claimed = bounds.get(array.field().getName());
+        if (claimed != null) {
+            List<byte[]> actual = SortKeys.computeBounds(array);
+            checkArgument(
+                    actual.isEmpty()
+                            || (Arrays.compareUnsigned(claimed.get(0), actual.get(0)) <= 0
+                                    && Arrays.compareUnsigned(claimed.get(1), actual.get(1)) >= 0),
+                    "column '%s' has a value outside the bounds in the block's metadata",
+                    array.field().getName());
+        }
+    }
+
+    /** Returns false only if the block has the stored {@code column} and none of its values is in {@code range}. */
+    boolean mayOverlap(Column column, ColumnRange range) {
+        List<byte[]> keys = bounds.get(column.name());
+        // The bounds of SQL text do not follow the order of its values.
+        if (keys == null || column.type().allowsTextBlocks()) {
+            return true;
+        }
+        byte[] lowerKey =
+                SortKeys.encodeValue(column.type(), range.lowerBound()).orElse(keys.get(1));
+        byte[] upperKey =
+                SortKeys.encodeValue(column.type(), range.upperBound()).orElse(keys.get(0));
+        return Arrays.compareUnsigned(lowerKey, keys.get(1)) <= 0 && Arrays.compareUnsigned(upperKey, keys.get(0)) >= 0;
     }
 
     private static void writeBytes(ByteBuffer buffer, byte[] bytes) {

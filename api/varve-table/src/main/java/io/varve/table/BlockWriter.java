@@ -1,16 +1,15 @@
 package io.varve.table;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.arrow.vector.types.pojo.Field;
 
 /** Cuts rows into blocks, encodes them in parallel and passes them to a consumer in order, on the calling thread. */
 final class BlockWriter implements AutoCloseable {
@@ -19,20 +18,21 @@ final class BlockWriter implements AutoCloseable {
 
     private final BufferAllocator allocator = new RootAllocator();
     private final Queue<CompletableFuture<EncodedBlock>> pendingBlocks = new ArrayDeque<>();
-    private final Schema schema;
+    private final TableSchema schema;
+    private final List<Column> storedColumns;
     private final Consumer<EncodedBlock> consumer;
     private BlockBuilder builder;
 
-    BlockWriter(TableSchema tableSchema, Consumer<EncodedBlock> consumer) {
+    /** Blocks hold each column of {@code schema} as the corresponding one of {@code storedColumns}. */
+    BlockWriter(TableSchema schema, List<Column> storedColumns, Consumer<EncodedBlock> consumer) {
         this.consumer = consumer;
-        schema = tableSchema.toArrowSchema();
-        builder = new BlockBuilder(schema, allocator);
+        this.schema = schema;
+        this.storedColumns = storedColumns;
+        builder = new BlockBuilder(storedColumns, allocator);
     }
 
     void writeRows(VectorSchemaRoot rows, boolean isImmutable) {
-        List<String> actual = describeFields(rows.getSchema());
-        List<String> expected = describeFields(schema);
-        checkArgument(actual.equals(expected), "rows has the columns %s; expected %s", actual, expected);
+        checkFields(rows.getSchema().getFields());
         int start = 0;
         while (start < rows.getRowCount()) {
             start += builder.appendRows(rows, start, isImmutable);
@@ -58,15 +58,23 @@ final class BlockWriter implements AutoCloseable {
         allocator.close();
     }
 
-    private static List<String> describeFields(Schema schema) {
-        return schema.getFields().stream()
-                .map(field -> field.getName() + ": " + field.getType())
-                .toList();
+    private void checkFields(List<Field> fields) {
+        List<Column> columns = schema.columns();
+        if (fields.size() != columns.size()
+                || !IntStream.range(0, fields.size())
+                        .allMatch(index -> columns.get(index)
+                                        .name()
+                                        .equals(fields.get(index).getName())
+                                && ArrowTypes.hasLayout(
+                                        fields.get(index), columns.get(index).type()))) {
+            throw new IllegalArgumentException("rows has the columns %s; expected %s"
+                    .formatted(fields, schema.toArrowSchema().getFields()));
+        }
     }
 
     private void endBlock() {
         BlockBuilder block = builder;
-        builder = new BlockBuilder(schema, allocator);
+        builder = new BlockBuilder(storedColumns, allocator);
         pendingBlocks.add(CompletableFuture.supplyAsync(() -> {
             try (block) {
                 return EncodedBlock.encodeRows(block.buildRows());

@@ -22,7 +22,9 @@ final class EncodedBlock {
         // The first pass only measures, so that the second copies each value once.
         ByteBuffer content = ByteBuffer.allocate(writeStream(rows, bytes -> bytes.position(bytes.limit())));
         writeStream(rows, content::put);
-        return new EncodedBlock(content.array(), BlockStatistics.computeMetadata(rows));
+        return new EncodedBlock(
+                content.array(),
+                BlockStatistics.computeMetadata(ArrowBlock.parseContent(content.array(), content.limit())));
     }
 
     /** Returns the size of the stream. {@code sink} must consume each buffer fully. */

@@ -3,8 +3,8 @@ package io.varve.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
-import io.varve.protocol.BufferPool;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -13,9 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
-import org.apache.arrow.memory.util.MemoryUtil;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.types.Types;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +27,18 @@ final class SortKeys {
     private SortKeys() {}
 
     /** Returns the least and the greatest key of the non-null values, or no keys if the type has none. */
-    static List<byte[]> computeBounds(FieldVector vector) {
-        if (vector instanceof VarCharVector strings) {
-            return computeStringBounds(strings);
+    static List<byte[]> computeBounds(ArrowArray array) {
+        if (array.getType() instanceof ArrowType.Utf8) {
+            return computeStringBounds(array);
         }
-        IntToLongFunction reader = createKeyReader(vector);
+        IntToLongFunction reader = createKeyReader(array);
         if (reader == null) {
             return List.of();
         }
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
-        long validity = vector.getValidityBufferAddress();
-        for (int row = vector.getValueCount() - 1; row >= 0; row--) {
-            if ((MemoryUtil.getByte(validity + (row >> 3)) & (1 << (row & 7))) != 0) {
+        for (int row = array.length() - 1; row >= 0; row--) {
+            if (!array.isNull(row)) {
                 long key = reader.applyAsLong(row);
                 minimum = Math.min(minimum, key);
                 maximum = Math.max(maximum, key);
@@ -93,46 +90,43 @@ final class SortKeys {
                 new BigDecimal(number.toString()), type instanceof ArrowType.Decimal decimal ? decimal.getScale() : 0));
     }
 
-    private static @Nullable IntToLongFunction createKeyReader(FieldVector vector) {
-        // ArrowBuf checks its bounds and reference count at every access, which takes most of the time here.
-        long data = vector.getDataBufferAddress();
-        return switch (vector.getMinorType()) {
-            case TINYINT -> row -> MemoryUtil.getByte(data + row);
-            case SMALLINT -> row -> MemoryUtil.getShort(data + 2L * row);
-            case INT, DATEDAY -> row -> MemoryUtil.getInt(data + 4L * row);
+    private static @Nullable IntToLongFunction createKeyReader(ArrowArray array) {
+        ByteBuffer data = array.getValues();
+        return switch (Types.getMinorTypeForArrowType(array.getType())) {
+            case TINYINT -> row -> data.get(row);
+            case SMALLINT -> row -> data.getShort(2 * row);
+            case INT, DATEDAY -> row -> data.getInt(4 * row);
             case BIGINT, TIMESTAMPSEC, TIMESTAMPMILLI, TIMESTAMPMICRO, TIMESTAMPNANO, TIMESTAMPMICROTZ ->
-                row -> MemoryUtil.getLong(data + 8L * row);
-            case UINT1 -> row -> Byte.toUnsignedLong(MemoryUtil.getByte(data + row));
-            case UINT2 -> row -> Short.toUnsignedLong(MemoryUtil.getShort(data + 2L * row));
-            case UINT4 -> row -> Integer.toUnsignedLong(MemoryUtil.getInt(data + 4L * row));
-            case UINT8 -> row -> saturateToLong(0, MemoryUtil.getLong(data + 8L * row));
-            case FLOAT4 -> row -> toSortableBits(Float.intBitsToFloat(MemoryUtil.getInt(data + 4L * row)));
-            case FLOAT8 -> row -> toSortableBits(Double.longBitsToDouble(MemoryUtil.getLong(data + 8L * row)));
-            case DECIMAL ->
-                row -> saturateToLong(MemoryUtil.getLong(data + 16L * row + 8), MemoryUtil.getLong(data + 16L * row));
+                row -> data.getLong(8 * row);
+            case UINT1 -> row -> Byte.toUnsignedLong(data.get(row));
+            case UINT2 -> row -> Short.toUnsignedLong(data.getShort(2 * row));
+            case UINT4 -> row -> Integer.toUnsignedLong(data.getInt(4 * row));
+            case UINT8 -> row -> saturateToLong(0, data.getLong(8 * row));
+            case FLOAT4 -> row -> toSortableBits(Float.intBitsToFloat(data.getInt(4 * row)));
+            case FLOAT8 -> row -> toSortableBits(Double.longBitsToDouble(data.getLong(8 * row)));
+            case DECIMAL -> row -> saturateToLong(data.getLong(16 * row + 8), data.getLong(16 * row));
             default -> null;
         };
     }
 
-    private static List<byte[]> computeStringBounds(VarCharVector vector) {
-        int rowCount = vector.getValueCount();
-        int[] offsets = new int[rowCount + 1];
-        BlockBuilder.viewOffsets(vector, 0, offsets.length).get(offsets);
-        byte[] data = BufferPool.acquireBuffer(offsets[rowCount]);
-        vector.getDataBuffer().getBytes(0, data, 0, offsets[rowCount]);
+    private static List<byte[]> computeStringBounds(ArrowArray array) {
+        int rowCount = array.length();
+        int[] offsets = array.copyOffsets();
+        byte[] data = array.getValues().array();
+        int dataOffset = array.getValues().arrayOffset();
         byte[] minimum = {(byte) 0xff};
         byte[] maximum = {};
         for (int row = 0; row < rowCount; row++) {
-            int start = offsets[row];
-            int end = Math.min(offsets[row + 1], start + MAX_KEY_BYTES);
-            if (compareKeys(data, start, end, minimum) < 0 && !vector.isNull(row)) {
+            int start = dataOffset + offsets[row];
+            int end = Math.min(dataOffset + offsets[row + 1], start + MAX_KEY_BYTES);
+            if (compareKeys(data, start, end, minimum) < 0 && !array.isNull(row)) {
                 minimum = Arrays.copyOfRange(data, start, end);
             }
-            if (compareKeys(data, start, end, maximum) > 0 && !vector.isNull(row)) {
+            if (compareKeys(data, start, end, maximum) > 0 && !array.isNull(row)) {
                 maximum = Arrays.copyOfRange(data, start, end);
             }
         }
-        BufferPool.releaseBuffer(data);
+
         return List.of(minimum, maximum);
     }
 

@@ -40,7 +40,7 @@ public final class TableAppender implements AutoCloseable {
         }
         arguments = new ArrayList<>(List.of("append", table));
         blocks = new PendingBlocks(job);
-        writer = new BlockWriter(schema, this::addBlock);
+        writer = new BlockWriter(schema, schema.columns(), this::addBlock);
     }
 
     /** Copies {@code rows}, which must have the names, types and column order of the appender's schema. */

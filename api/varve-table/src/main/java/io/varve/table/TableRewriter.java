@@ -119,8 +119,10 @@ final class TableRewriter {
         List<Long> blockIds = new ArrayList<>();
         long deletedRowCount = 0;
         try (BufferAllocator allocator = new RootAllocator();
-                BlockWriter writer =
-                        new BlockWriter(base.getSchema(), block -> replacements.addBlock(base.getName(), block))) {
+                BlockWriter writer = new BlockWriter(
+                        base.getSchema(),
+                        base.getSchema().columns(),
+                        block -> replacements.addBlock(base.getName(), block))) {
             for (RowBlock block : base.readBlocks(rewrite.blocks())) {
                 Optional<BitSet> deletedRows = rewrite.deletions().apply(block);
                 if (deletedRows.isPresent()) {

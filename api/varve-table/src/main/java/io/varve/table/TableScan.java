@@ -18,13 +18,15 @@ final class TableScan extends AbstractIterator<RowBlock> {
 
     private final Snapshot snapshot;
     private final String table;
+    private final StoredSchema schema;
     private final Iterator<BlockInfo> blocks;
     private final Queue<BlockSource> fetches = new ArrayDeque<>();
     private final Queue<BlockSource> decompressions = new ArrayDeque<>();
     private long storedBytes;
     private long uncompressedBytes;
 
-    TableScan(Snapshot snapshot, String table, Iterator<BlockInfo> blocks) {
+    TableScan(Snapshot snapshot, String table, StoredSchema schema, Iterator<BlockInfo> blocks) {
+        this.schema = schema;
         this.snapshot = snapshot;
         this.table = table;
         this.blocks = blocks;
@@ -51,6 +53,6 @@ final class TableScan extends AbstractIterator<RowBlock> {
         }
         storedBytes -= block.getInfo().getStoredSize();
         uncompressedBytes -= block.getInfo().getUncompressedSize();
-        return new RowBlock(block);
+        return new RowBlock(table, schema, block);
     }
 }

@@ -1,12 +1,8 @@
 package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Bytes;
 import io.varve.client.TableInfo;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,8 +11,6 @@ import org.apache.arrow.vector.types.pojo.Schema;
 
 /** The columns of a table. Their names differ in more than case. */
 public record TableSchema(List<Column> columns) {
-    private static final byte[] METADATA_PREFIX = "varve.table.v1\n".getBytes(UTF_8);
-
     public TableSchema {
         columns = List.copyOf(columns);
         checkArgument(!columns.isEmpty(), "A table needs at least one column");
@@ -30,17 +24,9 @@ public record TableSchema(List<Column> columns) {
         return new TableSchema(List.of(columns));
     }
 
-    /** Returns the schema of {@code table}, or empty if it holds raw blocks. */
+    /** Returns the schema of {@code table}, or empty if it holds raw blocks. Throws {@link TableException} if it is invalid. */
     public static Optional<TableSchema> fromTable(TableInfo table) {
-        byte[] metadata = table.getMetadata();
-        int offset = METADATA_PREFIX.length;
-        if (!Arrays.equals(Arrays.copyOf(metadata, offset), METADATA_PREFIX)) {
-            return Optional.empty();
-        }
-        Schema schema =
-                Schema.deserializeMessage(ByteBuffer.wrap(Arrays.copyOfRange(metadata, offset, metadata.length)));
-        return Optional.of(new TableSchema(
-                schema.getFields().stream().map(Column::fromField).toList()));
+        return StoredSchema.fromTable(table).map(StoredSchema::schema);
     }
 
     /** Looks up a column regardless of case. */
@@ -62,6 +48,6 @@ public record TableSchema(List<Column> columns) {
     }
 
     byte[] toMetadata() {
-        return Bytes.concat(METADATA_PREFIX, toArrowSchema().serializeAsMessage());
+        return StoredSchema.ofNewTable(this).toMetadata();
     }
 }

@@ -15,7 +15,7 @@ import java.util.Set;
 public final class TableSnapshot {
     private final Snapshot snapshot;
     private final TableInfo info;
-    private final TableSchema schema;
+    private final StoredSchema schema;
 
     /** The totals of a table's blocks. */
     public record Size(long rowCount, long blockCount, long storedBytes) {}
@@ -24,7 +24,7 @@ public final class TableSnapshot {
     public TableSnapshot(Snapshot snapshot, TableInfo info) {
         this.snapshot = snapshot;
         this.info = info;
-        schema = TableSchema.fromTable(info)
+        schema = StoredSchema.fromTable(info)
                 .orElseThrow(() -> new TableException(
                         "Table '%s' holds raw blocks and has no schema; read it with 'varve cat' or the block API"
                                 .formatted(info.getName())));
@@ -55,7 +55,7 @@ public final class TableSnapshot {
     }
 
     public TableSchema getSchema() {
-        return schema;
+        return schema.schema();
     }
 
     /** Lists the blocks, and reads none. */
@@ -64,7 +64,7 @@ public final class TableSnapshot {
         long blockCount = 0;
         long storedBytes = 0;
         for (BlockInfo block : listBlocks(List.of())) {
-            rowCount += BlockStatistics.getRowCount(block);
+            rowCount += BlockStatistics.ofBlock(getName(), block).rowCount();
             blockCount++;
             storedBytes += block.getStoredSize();
         }
@@ -79,17 +79,24 @@ public final class TableSnapshot {
     Iterable<BlockInfo> listBlocks(List<ColumnRange> ranges) {
         return Iterables.filter(
                 snapshot.listBlocks(getName()),
-                block -> ranges.stream()
-                        .allMatch(range -> BlockStatistics.mayOverlap(block, schema.getColumn(range.column()), range)));
+                block -> ranges.isEmpty() || mayOverlap(BlockStatistics.ofBlock(getName(), block), ranges));
+    }
+
+    private boolean mayOverlap(BlockStatistics statistics, List<ColumnRange> ranges) {
+        return ranges.stream()
+                .allMatch(range -> schema
+                        .getStoredColumns(getSchema().getColumn(range.column()).name())
+                        .stream()
+                        .allMatch(stored -> statistics.mayOverlap(stored, range)));
     }
 
     Iterable<RowBlock> readBlocks(Iterable<BlockInfo> blocks) {
-        return () -> new TableScan(snapshot, getName(), blocks.iterator());
+        return () -> new TableScan(snapshot, getName(), schema, blocks.iterator());
     }
 
     /** Throws {@link TableException} unless the table has every column of {@code expected}, with its type. */
     void checkColumns(TableSchema expected) {
-        Set<Column> columns = new HashSet<>(schema.columns());
+        Set<Column> columns = new HashSet<>(getSchema().columns());
         for (Column column : expected.columns()) {
             if (!columns.contains(column)) {
                 throw new TableException("The schema is incompatible: table '%s' has no column '%s' of type %s"
@@ -100,5 +107,9 @@ public final class TableSnapshot {
 
     byte[] getMetadata() {
         return info.getMetadata();
+    }
+
+    StoredSchema getStoredSchema() {
+        return schema;
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,10 +34,14 @@ class StoredFormatTest {
     @BeforeEach
     void unpackStore() throws IOException {
         storeDirectory = directory.resolve("store");
-        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/resources/stores/format-1.zip"));
+        extractStore("format-1.zip", storeDirectory);
+    }
+
+    static void extractStore(String archiveName, Path target) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/resources/stores", archiveName));
                 Stream<Path> entries = Files.walk(archive.getPath("/"))) {
             for (Path entry : entries.toList()) {
-                Files.copy(entry, Path.of(storeDirectory + entry.toString()));
+                Files.copy(entry, Path.of(target + entry.toString()), StandardCopyOption.REPLACE_EXISTING);
             }
         }
     }

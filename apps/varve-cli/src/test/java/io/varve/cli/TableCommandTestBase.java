@@ -31,6 +31,7 @@ abstract class TableCommandTestBase {
 
     @BeforeAll
     void startNode(@TempDir Path storeDirectory) throws IOException {
+        prepareStore(storeDirectory);
         storeUri = storeDirectory.toUri();
         node = NodeServer.start(
                 ObjectStores.open(storeUri),
@@ -38,6 +39,9 @@ abstract class TableCommandTestBase {
                 null,
                 NodeOptions.builder().shardCount(1).build());
     }
+
+    /** Lets a subclass fill the store before the node starts. */
+    void prepareStore(Path storeDirectory) throws IOException {}
 
     @AfterAll
     void stopNode() {

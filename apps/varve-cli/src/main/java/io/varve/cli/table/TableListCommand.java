@@ -4,7 +4,9 @@ import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
 import io.varve.client.Snapshot;
+import io.varve.client.TableInfo;
 import io.varve.client.VarveClient;
+import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import java.io.IOException;
 import java.util.Optional;
@@ -25,15 +27,18 @@ final class TableListCommand extends ReadCommand {
         Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
         printResult(new Fields()
                 .add("version", snapshot.getVersion())
-                .addRows("tables", snapshot.listTables(), table -> {
-                    Optional<TableSchema> schema = TableSchema.fromTable(table);
-                    return new Fields()
-                            .add("name", table.getName())
-                            .add("kind", schema.isPresent() ? "typed" : "raw")
-                            .add(
-                                    "column_count",
-                                    schema.map(present -> present.columns().size())
-                                            .orElse(null));
-                }));
+                .addRows("tables", snapshot.listTables(), TableListCommand::describeTable));
+    }
+
+    private static Fields describeTable(TableInfo table) {
+        Fields result = new Fields().add("name", table.getName());
+        try {
+            Optional<Integer> columnCount =
+                    TableSchema.fromTable(table).map(schema -> schema.columns().size());
+            return result.add("kind", columnCount.isPresent() ? "typed" : "raw")
+                    .add("column_count", columnCount.orElse(null));
+        } catch (TableException e) {
+            return result.add("kind", "invalid").add("column_count", null);
+        }
     }
 }

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
-import io.varve.table.ColumnType;
+import io.varve.table.InexactValueException;
 import io.varve.table.TableAppender;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
@@ -37,8 +37,8 @@ public final class Importer {
     private final List<InputFile> files = new ArrayList<>();
 
     /** A value does not fit the type of its column. */
-    private static final class InexactValueException extends TableException {
-        InexactValueException(String message) {
+    private static final class RefusedValueException extends TableException {
+        RefusedValueException(String message) {
             super(message);
         }
     }
@@ -78,7 +78,7 @@ public final class Importer {
         SchemaInference inference = new SchemaInference(session, files, options);
         try {
             return appendRows(inference.inferSchema(false), appenders, progress);
-        } catch (InexactValueException e) {
+        } catch (RefusedValueException e) {
             return appendRows(inference.inferSchema(true), appenders, progress);
         }
     }
@@ -139,6 +139,8 @@ public final class Importer {
         try {
             new PartitionReader(session, schema, appender::appendImmutableRows)
                     .readRows(file.source(), values, progress);
+        } catch (InexactValueException e) {
+            throw describeInexactValue(file, e.getColumn(), e.getValue());
         } catch (TableException e) {
             Matcher inexact = INEXACT_VALUE.matcher(String.valueOf(e.getMessage()));
             if (!inexact.find()) {
@@ -152,26 +154,13 @@ public final class Importer {
     }
 
     private String formatValue(InputFile file, Column target, int index) {
-        ColumnType storedType = target.type().isTextEncoded() ? ColumnType.VARCHAR : target.type();
-        SourceColumn source = file.findColumn(target.name()).orElse(null);
-        if (source == null) {
-            return "NULL::" + storedType;
-        }
-        if (target.type().equals(source.type()) || target.type().equals(ColumnType.VARCHAR)) {
-            return source.value() + "::" + storedType;
-        }
-        String isPresent =
-                source.formatText() + ((source.excludedKinds() & ValueKind.BLANK) == 0 ? " <> ''" : " IS NOT NULL");
-        return "coalesce((%s)::%s, CASE WHEN %s THEN error('varve_inexact_value:' || '%s:' || hex(%s)) END)"
-                .formatted(
-                        new TextParser(source, options.dateFormat).formatConversion(target.type()),
-                        storedType,
-                        isPresent,
-                        index,
-                        source.formatText());
+        ValueConverter converter = new ValueConverter("'varve_inexact_value:' || '" + index + ":'", options.dateFormat);
+        return file.findColumn(target.name())
+                .map(source -> converter.formatConversion(source, target.type()))
+                .orElse(ValueConverter.formatNull(target.type()));
     }
 
-    private static InexactValueException describeInexactValue(InputFile file, Column column, String value)
+    private static RefusedValueException describeInexactValue(InputFile file, Column column, String value)
             throws IOException {
         int sourceIndex = file.source()
                 .getColumns()
@@ -180,7 +169,7 @@ public final class Importer {
         String advice = column.type().name().matches("DATE|TIMESTAMP.*")
                 ? "; expected ISO 8601 text, with an offset only for TIMESTAMP WITH TIME ZONE, or --date-format"
                 : "";
-        return new InexactValueException(
+        return new RefusedValueException(
                 "Cannot import '%s': %scolumn '%s' has the type %s, which cannot hold '%s' exactly%s"
                         .formatted(
                                 file.name(),

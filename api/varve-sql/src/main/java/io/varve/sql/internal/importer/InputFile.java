@@ -38,7 +38,8 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
             SourceFile source = switch (format) {
                 case CSV -> new CsvFile(path, options);
                 case JSON, JSONL -> new JsonFile(session, path);
-                case PARQUET, ARROW -> new ColumnarFile(session, path, format);
+                case PARQUET -> new ParquetFile(session, path);
+                case ARROW -> new ArrowFile(session, path);
             };
             Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
             for (SourceColumn column : source.getColumns()) {

@@ -3,13 +3,11 @@ package io.varve.sql.internal.importer;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.sql.internal.query.SqlSession;
-import io.varve.sql.internal.query.SqlText;
+import io.varve.sql.internal.query.ValueSql;
 import io.varve.table.Column;
-import io.varve.table.ColumnType;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /**
  * Consecutive rows of a file that a query can read by themselves.
@@ -24,8 +22,11 @@ record Partition(String relation, long rowCount, long sizeBytes) {
     /** Counts and measures the rows of {@code relation}, which has {@code columns}. */
     static Partition measureRelation(
             SqlSession session, String relation, List<Column> columns, Map<String, Long> knownSizes) {
-        List<String> sizes =
-                columns.stream().map(column -> formatSize(column, knownSizes)).toList();
+        List<String> sizes = columns.stream()
+                .map(column -> Objects.toString(
+                        knownSizes.get(column.name()),
+                        "sum(" + ValueSql.ofColumn(column).formatSize() + ")"))
+                .toList();
         return session.query("SELECT count(*), list_sum(%s)::BIGINT FROM %s".formatted(sizes, relation), result -> {
             checkState(result.next(), "The aggregate returned no row");
             return new Partition(relation, result.getLong(1), result.getLong(2));
@@ -42,15 +43,5 @@ record Partition(String relation, long rowCount, long sizeBytes) {
 
     long getRowBytes() {
         return 1 + sizeBytes / Math.max(1, rowCount);
-    }
-
-    private static String formatSize(Column column, Map<String, Long> knownSizes) {
-        boolean isBlob = column.type().equals(ColumnType.BLOB);
-        if (isBlob || column.type().getArrowType() instanceof ArrowType.Utf8) {
-            String name = SqlText.quoteName(column.name());
-            String length = isBlob ? "octet_length(" + name + ")" : "strlen(" + name + "::VARCHAR)";
-            return Objects.toString(knownSizes.get(column.name()), "4 * count(*) + coalesce(sum(" + length + "), 0)");
-        }
-        return "8 * count(*)";
     }
 }

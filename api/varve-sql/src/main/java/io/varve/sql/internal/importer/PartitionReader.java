@@ -2,7 +2,6 @@ package io.varve.sql.internal.importer;
 
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.SqlText;
-import io.varve.table.Column;
 import io.varve.table.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,16 +44,13 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
     /** DuckDB fills the table on all threads, and spills it to the temporary directory. */
     private void readThroughTable(SourceFile source, List<String> values, DoubleConsumer progress) {
         // Positional names prevent a user's column from hiding rowid.
-        List<Column> columns = IntStream.range(0, values.size())
-                .mapToObj(index ->
-                        new Column("c" + index, schema.columns().get(index).type()))
-                .toList();
-        List<String> names = columns.stream().map(Column::name).toList();
+        List<String> names =
+                IntStream.range(0, values.size()).mapToObj(index -> "c" + index).toList();
         session.executeWithProgress(
                 "CREATE OR REPLACE TABLE result (%s) AS SELECT %s FROM %s"
                         .formatted(String.join(", ", names), String.join(", ", values), source.openRelation()),
                 fraction -> progress.accept(fraction / 2));
-        Partition table = Partition.measureRelation(session, "result", columns, Map.of());
+        Partition table = Partition.measureRelation(session, "result", session.describeQuery("FROM result"), Map.of());
         long rangeRowCount = Math.max(1, Partition.TARGET_BYTES / table.getRowBytes());
         List<Partition> ranges = new ArrayList<>();
         for (long start = 0; start < table.rowCount(); start += rangeRowCount) {
@@ -76,7 +72,7 @@ record PartitionReader(SqlSession session, TableSchema schema, Consumer<VectorSc
                     Partition next = partitions.get(index + pending.size());
                     String sql = "FROM (SELECT %s FROM %s) AS converted(%s)"
                             .formatted(String.join(", ", values), next.relation(), names);
-                    pending.add(CompletableFuture.supplyAsync(() -> session.queryBatch(sql, next.rowCount())));
+                    pending.add(CompletableFuture.supplyAsync(() -> session.queryBatch(sql, schema, next.rowCount())));
                     pendingBytes += next.sizeBytes();
                 }
                 try (VectorSchemaRoot rows = pending.remove().join()) {

@@ -9,12 +9,11 @@ import io.varve.table.ColumnType;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Chooses the schema of a new table from its files. */
 final class SchemaInference {
@@ -30,26 +29,23 @@ final class SchemaInference {
         this.session = session;
         this.files = files;
         this.options = options;
-        Map<String, Set<Optional<ColumnType>>> fileTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (InputFile file : files) {
-            for (SourceColumn column : file.source().getColumns()) {
-                if (!fileTypes.containsKey(column.name())) {
-                    names.add(column.name());
-                }
-                fileTypes
-                        .computeIfAbsent(column.name(), name -> new HashSet<>())
-                        .add(Optional.ofNullable(column.type()).filter(type -> !type.equals(ColumnType.NULL)));
-            }
+            file.source().getColumns().stream()
+                    .map(SourceColumn::name)
+                    .filter(distinctNames::add)
+                    .forEach(names::add);
         }
-        fileTypes.forEach((name, types) -> {
-            if (types.size() == 1) {
-                types.iterator().next().ifPresent(type -> declaredTypes.put(name, type));
-            }
-        });
         options.types.forEach((name, type) -> {
-            checkArgument(fileTypes.containsKey(name), "--type names the column '%s'; expected one of %s", name, names);
+            checkArgument(
+                    distinctNames.contains(name), "--type names the column '%s'; expected one of %s", name, names);
             declaredTypes.put(name, session.parseType(type));
         });
+        for (String name : names) {
+            declaredTypes.computeIfAbsent(
+                    name,
+                    absent -> DeclaredTypes.selectType(session, files, name).orElse(null));
+        }
         if (names.isEmpty()) {
             throw new TableException("The files have no columns from which to create the table");
         }

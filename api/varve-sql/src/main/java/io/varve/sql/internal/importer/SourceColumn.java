@@ -1,7 +1,6 @@
 package io.varve.sql.internal.importer;
 
-import io.varve.sql.internal.query.SqlText;
-import io.varve.table.Column;
+import io.varve.sql.internal.query.ValueSql;
 import io.varve.table.ColumnType;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +20,15 @@ record SourceColumn(
         boolean hasDecimalComma,
         int excludedKinds,
         int requiredKinds) {
-    static SourceColumn ofTyped(Column column) {
-        String value = SqlText.quoteName(column.name());
-        return column.type().equals(ColumnType.VARCHAR)
-                ? new SourceColumn(column.name(), value, column.type(), "TRY_CAST(" + value + " AS JSON)", false, ~0, 0)
-                : new SourceColumn(column.name(), value, column.type(), "to_json(" + value + ")", false, 0, 0);
+    static SourceColumn ofTyped(String name, ValueSql value) {
+        return value.type().equals(ColumnType.VARCHAR)
+                ? new SourceColumn(
+                        name, value.sql(), value.type(), "TRY_CAST(" + value.sql() + " AS JSON)", false, ~0, 0)
+                : new SourceColumn(name, value.sql(), value.type(), value.formatJson(), false, 0, 0);
     }
 
     String formatText() {
-        return type == null ? value : value + "::VARCHAR";
+        return type == null ? value : new ValueSql(value, type).formatText();
     }
 
     /** Swaps both separators, so that a point in a column with decimal commas is not read as a decimal point. */

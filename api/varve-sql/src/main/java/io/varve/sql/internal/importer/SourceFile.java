@@ -1,12 +1,24 @@
 package io.varve.sql.internal.importer;
 
+import io.varve.table.ColumnType;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** An input file as an SQL relation. */
 interface SourceFile {
     List<SourceColumn> getColumns();
+
+    /** Returns the type that {@code column} should have in a new table, if the format has types. */
+    default Optional<ColumnType> getDeclaredType(SourceColumn column) {
+        return Optional.ofNullable(column.type());
+    }
+
+    /** Returns whether the file records the type of the table's column from which {@code column} was exported. */
+    default boolean hasExportedType(SourceColumn column) {
+        return false;
+    }
 
     /** Returns a relation with the file's rows, in order, for use in one query. */
     String openRelation();

@@ -43,19 +43,13 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
         if (type.equals(ColumnType.DATE) || arrowType instanceof ArrowType.Timestamp) {
             return formatDateTime(type);
         }
-        if (type.name().equals("TIME")) {
-            return formatIf(formatMatch(text, formatTimePattern(6, true)), formatCast(text, type));
+        if (type.getKind() == ColumnType.Kind.TIME) {
+            return formatIf(
+                    formatMatch(text, formatTimePattern(type.name().equals("TIME") ? 6 : 9, true)),
+                    formatCast(text, type));
         }
         String cast = formatCast(text, type);
-        String canonical = formatIf(type.name().equals("UUID") ? "true" : cast + "::VARCHAR = " + text, cast);
-        if (!SqlText.isNestedType(type.name())) {
-            return canonical;
-        }
-        String fromJson = formatCast(column.json(), type);
-        return "coalesce(%s, %s)"
-                .formatted(
-                        canonical,
-                        formatIf("to_json(%s)::VARCHAR = %s::VARCHAR".formatted(fromJson, column.json()), fromJson));
+        return formatIf(type.name().equals("UUID") ? "true" : cast + "::VARCHAR = " + text, cast);
     }
 
     /** Allows spaces around the value. */
@@ -89,12 +83,12 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
 
     private String formatDateTime(ColumnType type) {
         String text = column.formatText();
-        boolean hasOffset = type.equals(ColumnType.TIMESTAMP_WITH_TIME_ZONE);
+        boolean hasOffset = type.equals(ColumnType.TIMESTAMP_WITH_TIME_ZONE) || type.equals(ColumnType.TIMESTAMPTZ_NS);
         String time = switch (type.name()) {
             case "DATE" -> "00:00(:00(\\.0+)?)?";
             case "TIMESTAMP_S" -> formatTimePattern(0, false);
             case "TIMESTAMP_MS" -> formatTimePattern(3, false);
-            case "TIMESTAMP_NS" -> formatTimePattern(9, false);
+            case "TIMESTAMP_NS", "TIMESTAMPTZ_NS" -> formatTimePattern(9, false);
             default -> formatTimePattern(6, false);
         };
         String iso = formatIf(

@@ -2,22 +2,15 @@ package io.varve.sql.internal.query;
 
 import com.google.common.collect.Iterables;
 import io.varve.table.Column;
-import io.varve.table.ColumnType;
 import io.varve.table.RowBlock;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.apache.arrow.vector.ipc.ArrowFileWriter;
-import org.apache.arrow.vector.ipc.ArrowReader;
-import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /** Writes all rows of a table to a file, in order. */
 public final class Exporter {
@@ -31,17 +24,14 @@ public final class Exporter {
             SqlSession session, TableSnapshot table, FileFormat format, Path file, Consumer<RowBlock> listener) {
         session.restrictAccess(file);
         AtomicLong maxReadBlockId = new AtomicLong(-1);
-        session.createView(
-                "source",
-                table.getSchema(),
-                Iterables.transform(table.scanBlocks(List.of()), block -> {
-                    long blockId = block.getInfo().getId();
-                    if (maxReadBlockId.getAndAccumulate(blockId, Math::max) < blockId) {
-                        listener.accept(block);
-                    }
-                    return block;
-                }),
-                0);
+        RowSource rows = RowSource.ofBlocks(Iterables.transform(table.scanBlocks(List.of()), block -> {
+            long blockId = block.getInfo().getId();
+            if (maxReadBlockId.getAndAccumulate(blockId, Math::max) < blockId) {
+                listener.accept(block);
+            }
+            return block;
+        }));
+        session.createView("source", table.getSchema(), rows, 0);
         switch (format) {
             case CSV -> writeCsvFile(session, table.getSchema(), file);
             case JSON ->
@@ -51,12 +41,8 @@ public final class Exporter {
                         file,
                         RAW_LINES + ", PREFIX '[\n', NEW_LINE ',\n', SUFFIX '\n]\n'");
             case JSONL -> copyRows(session, formatJsonObject(table.getSchema()), file, RAW_LINES);
-            case PARQUET -> copyRows(session, "*", file, "FORMAT parquet");
-            case ARROW ->
-                session.queryBatches("FROM source", batches -> {
-                    writeArrowFile(batches, file);
-                    return true;
-                });
+            case PARQUET -> writeParquetFile(session, table.getSchema().columns(), file);
+            case ARROW -> ArrowExporter.exportRows(session, table.getSchema(), rows, file);
         }
     }
 
@@ -68,12 +54,16 @@ public final class Exporter {
     /** Starts again with a quoted header at the first row in which every value is null. */
     private static void writeCsvFile(SqlSession session, TableSchema schema, Path file) {
         List<String> names = schema.columns().stream().map(Column::name).toList();
+        String values = schema.columns().stream()
+                .map(column -> ValueSql.ofColumn(column).formatText() + " AS " + SqlText.quoteName(column.name()))
+                .collect(Collectors.joining(", "));
         String isNullRow =
                 names.stream().map(name -> SqlText.quoteName(name) + " IS NULL").collect(Collectors.joining(" AND "));
         try {
             copyQuery(
                     session,
-                    "FROM source WHERE if(%s, error('%s'), true)".formatted(isNullRow, NULL_ROW_ERROR),
+                    "SELECT %s FROM source WHERE if(%s, error('%s'), true)"
+                            .formatted(values, isNullRow, NULL_ROW_ERROR),
                     file,
                     "FORMAT csv, HEADER");
         } catch (TableException e) {
@@ -82,29 +72,23 @@ public final class Exporter {
             }
             copyRows(
                     session,
-                    "*",
+                    values,
                     file,
                     "FORMAT csv, HEADER false, SUFFIX '\n', PREFIX " + SqlText.quoteString(formatQuotedHeader(names)));
         }
     }
 
-    /** DuckDB's JSON writer would pass decimals, and the numbers within JSON values, through doubles. */
+    private static void writeParquetFile(SqlSession session, List<Column> columns, Path file) {
+        copyRows(
+                session,
+                columns.stream().map(ParquetTypes::formatColumn).collect(Collectors.joining(", ")),
+                file,
+                "FORMAT parquet, KV_METADATA " + ParquetTypes.formatMetadata(columns));
+    }
+
     private static String formatJsonObject(TableSchema schema) {
         return schema.columns().stream()
-                .map(column -> {
-                    String value = SqlText.quoteName(column.name());
-                    if (column.type().equals(ColumnType.JSON)) {
-                        value = "translate(" + value + ", '\r\n', '  ')";
-                    } else if (column.type().getArrowType() instanceof ArrowType.Decimal decimal) {
-                        value = decimal.getPrecision() == decimal.getScale()
-                                ? "regexp_replace(" + value + "::VARCHAR, '0?[.]', '0.')"
-                                : value;
-                    } else {
-                        value = "to_json(" + value + ")";
-                    }
-                    return "to_json(%s)::VARCHAR, ':', coalesce(%s::VARCHAR, 'null')"
-                            .formatted(SqlText.quoteString(column.name()), value);
-                })
+                .map(column -> ValueSql.formatJsonEntry(SqlText.quoteString(column.name()), ValueSql.ofColumn(column)))
                 .collect(Collectors.joining(", ',', ", "concat('{', ", ", '}')"));
     }
 
@@ -115,14 +99,5 @@ public final class Exporter {
     private static void copyQuery(SqlSession session, String query, Path file, String options) {
         session.execute(
                 "COPY (%s) TO %s (%s, USE_TMP_FILE false)".formatted(query, SqlText.quoteString(file), options));
-    }
-
-    private static void writeArrowFile(ArrowReader batches, Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                ArrowFileWriter writer = new ArrowFileWriter(batches.getVectorSchemaRoot(), batches, channel)) {
-            while (batches.loadNextBatch()) {
-                writer.writeBatch();
-            }
-        }
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.AbstractIterator;
 import io.varve.client.Snapshot;
+import io.varve.table.ColumnType;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a user's query on one version, and streams its result. */
@@ -42,7 +44,7 @@ public final class QueryRunner {
             for (int index = 1; index <= metadata.getColumnCount(); index++) {
                 String type = metadata.getColumnTypeName(index);
                 boolean isJson = parsesNested && SqlText.isNestedType(type);
-                String value = isJson && !type.equals("JSON") ? "to_json(#" + index + ")" : "#" + index;
+                String value = isJson ? new ValueSql("c" + index, new ColumnType(type)).formatJson() : "c" + index;
                 described.add(new ResultColumn(
                         metadata.getColumnLabel(index),
                         NATIVE_TYPE.matcher(type).matches() ? value : value + "::VARCHAR",
@@ -51,11 +53,16 @@ public final class QueryRunner {
             return described;
         });
         String selectList = columns.stream().map(ResultColumn::expression).collect(Collectors.joining(", "));
-        session.query("SELECT " + selectList + " FROM query(" + SqlText.quoteString(sql) + ")", result -> {
-            consumer.acceptResult(
-                    columns.stream().map(ResultColumn::name).toList(), () -> iterateRows(result, columns));
-            return true;
-        });
+        String aliases = IntStream.rangeClosed(1, columns.size())
+                .mapToObj(index -> "c" + index)
+                .collect(Collectors.joining(", "));
+        session.query(
+                "SELECT %s FROM query(%s) AS result(%s)".formatted(selectList, SqlText.quoteString(sql), aliases),
+                result -> {
+                    consumer.acceptResult(
+                            columns.stream().map(ResultColumn::name).toList(), () -> iterateRows(result, columns));
+                    return true;
+                });
     }
 
     private static Iterator<List<@Nullable Object>> iterateRows(ResultSet result, List<ResultColumn> columns) {

@@ -28,7 +28,7 @@ public final class RowPredicate {
         }
         ranges = query.findRanges(table.getName(), table.getSchema());
         matchQuery = "SELECT CASE WHEN (" + predicate + "\n) THEN true ELSE false END FROM " + name;
-        session.createView(table.getName(), table.getSchema(), () -> currentBlocks.iterator(), 0);
+        session.createView(table.getName(), table.getSchema(), RowSource.ofBlocks(() -> currentBlocks.iterator()), 0);
         // Refuses aggregates, window functions and unknown columns, even if no block is read.
         session.describeQuery("SELECT 1 FROM " + name + " WHERE (" + predicate + "\n)");
     }

@@ -1,57 +1,65 @@
 package io.varve.sql.internal.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.table.Column;
-import io.varve.table.RowBlock;
+import io.varve.table.ColumnType;
 import io.varve.table.TableSchema;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.duckdb.DuckDBConnection;
-import org.duckdb.DuckDBDataChunkWriter;
-import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBLogicalType;
-import org.duckdb.DuckDBTableFunction;
 import org.duckdb.DuckDBTableFunctionBindInfo;
-import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
 import org.duckdb.DuckDBTableFunctionState;
+import org.duckdb.NativeTableFunction;
+import org.duckdb.NativeTypes;
+import org.duckdb.NativeVector;
 import org.jspecify.annotations.Nullable;
 
-/** The table function through which DuckDB reads blocks: only the projected columns, and one block at a time per thread. */
+/** The table function through which DuckDB reads rows: only the projected columns, and one batch at a time per thread. */
 final class ScanFunction
-        implements DuckDBTableFunction<ScanFunction.Source, ScanFunction.SharedScan, ScanFunction.ThreadScan> {
-    private static final String NAME = "varve_scan";
+        extends NativeTableFunction<ScanFunction.Source, ScanFunction.SharedScan, ScanFunction.ThreadScan>
+        implements AutoCloseable {
+    static final String NAME = "varve_scan";
 
     private final BufferAllocator allocator;
     private final List<Source> sources = new CopyOnWriteArrayList<>();
+    private final Map<ColumnType, DuckDBLogicalType> vectorTypes = new ConcurrentHashMap<>();
     private volatile @Nullable RuntimeException failure;
 
-    record Source(TableSchema schema, Iterable<RowBlock> blocks, long rowEstimate) {}
+    record Source(List<Column> columns, RowSource rows, long rowEstimate) {}
 
     static final class SharedScan {
         private final List<Column> columns;
-        private final Iterator<RowBlock> blocks;
+        private final RowSource source;
+        private @Nullable Iterator<RowSource.Batch> batches;
         private @Nullable RuntimeException failure;
 
-        SharedScan(List<Column> columns, Iterator<RowBlock> blocks) {
+        SharedScan(List<Column> columns, RowSource source) {
             this.columns = columns;
-            this.blocks = blocks;
+            this.source = source;
         }
 
         /** Gives every thread the first failure, because an iterator that has failed no longer reports the cause. */
-        synchronized @Nullable RowBlock pollBlock() {
+        synchronized RowSource.@Nullable Batch pollBatch() {
             if (failure != null) {
                 throw failure;
             }
             try {
-                return blocks.hasNext() ? blocks.next() : null;
+                if (batches == null) {
+                    batches = source.scanColumns(columns);
+                }
+                return batches.hasNext() ? batches.next() : null;
             } catch (RuntimeException e) {
                 failure = e;
                 throw e;
@@ -74,21 +82,22 @@ final class ScanFunction
         this.allocator = allocator;
     }
 
-    void register(DuckDBConnection connection) throws SQLException {
-        DuckDBFunctions.tableFunction()
-                .withName(NAME)
-                .withParameter(Integer.class)
-                .withProjectionPushdown()
-                .withFunction(this)
-                .register(connection);
-    }
-
-    /** Returns a query that reads {@code blocks}. */
-    String addSource(TableSchema schema, Iterable<RowBlock> blocks, long rowEstimate) {
-        sources.add(new Source(schema, blocks, rowEstimate));
-        return "SELECT "
-                + schema.columns().stream().map(VectorCopier::formatDecoder).collect(Collectors.joining(", "))
-                + " FROM " + NAME + "(" + (sources.size() - 1) + ")";
+    /** Returns a query that reads {@code rows}. */
+    String addSource(DuckDBConnection connection, TableSchema schema, RowSource rows, long rowEstimate)
+            throws SQLException {
+        List<String> values = new ArrayList<>();
+        for (Column column : schema.columns()) {
+            if (!vectorTypes.containsKey(column.type())) {
+                vectorTypes.put(
+                        column.type(),
+                        NativeTypes.createType(
+                                connection,
+                                VectorCopier.getVectorType(column.type()).toSql()));
+            }
+            values.add(VectorCopier.formatDecoder("scanned.c" + values.size(), column));
+        }
+        sources.add(new Source(schema.columns(), rows, rowEstimate));
+        return "SELECT %s FROM %s(%s) AS scanned".formatted(String.join(", ", values), NAME, sources.size() - 1);
     }
 
     /** Returns the exception that failed a scan, of which DuckDB keeps only the text. */
@@ -97,12 +106,12 @@ final class ScanFunction
     }
 
     @Override
-    public Source bind(DuckDBTableFunctionBindInfo info) throws Exception {
+    public Source bind(DuckDBTableFunctionBindInfo info) {
         Source source = sources.get(info.getParameter(0).getInt());
-        for (Column column : source.schema().columns()) {
-            try (DuckDBLogicalType type = VectorCopier.createVectorType(column.type())) {
-                info.addResultColumn(column.name(), type);
-            }
+        for (int index = 0; index < source.columns().size(); index++) {
+            info.addResultColumn(
+                    "c" + index,
+                    requireNonNull(vectorTypes.get(source.columns().get(index).type())));
         }
         if (source.rowEstimate() > 0) {
             info.setCardinality(source.rowEstimate(), false);
@@ -115,11 +124,11 @@ final class ScanFunction
         Source source = info.getBindData();
         List<Column> columns = new ArrayList<>();
         for (long index = 0; index < info.getColumnCount(); index++) {
-            columns.add(source.schema().columns().get((int) info.getColumnIndex(index)));
+            columns.add(source.columns().get((int) info.getColumnIndex(index)));
         }
         // Each thread holds a block of about 4 MiB.
         info.setMaxThreads(Math.max(1, Runtime.getRuntime().maxMemory() >> 25));
-        return new SharedScan(columns, source.blocks().iterator());
+        return new SharedScan(columns, source.rows());
     }
 
     @Override
@@ -128,28 +137,37 @@ final class ScanFunction
     }
 
     @Override
-    public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
-        SharedScan shared = info.getInitData();
-        ThreadScan local = info.getLocalInitData();
+    protected int writeRows(SharedScan shared, ThreadScan local, List<NativeVector> vectors, int capacity) {
+
         try {
             while (local.nextRow == local.rows.getRowCount()) {
-                RowBlock block = shared.pollBlock();
-                if (block == null) {
+                RowSource.Batch batch = shared.pollBatch();
+                if (batch == null) {
                     return 0;
                 }
                 local.rows.close();
-                local.rows = block.readRows(shared.columns, allocator);
+                local.rows = batch.readRows(allocator);
                 local.nextRow = 0;
             }
         } catch (RuntimeException e) {
             failure = e;
             throw e;
         }
-        int rowCount = (int) Math.min(output.capacity(), local.rows.getRowCount() - local.nextRow);
-        for (int column = 0; column < shared.columns.size(); column++) {
-            local.copier.copyValues(local.rows.getVector(column), local.nextRow, rowCount, output.vector(column));
+        int rowCount = Math.min(capacity, local.rows.getRowCount() - local.nextRow);
+        for (int index = 0; index < shared.columns.size(); index++) {
+            local.copier.copyValues(
+                    local.rows.getVector(index),
+                    shared.columns.get(index).type(),
+                    local.nextRow,
+                    rowCount,
+                    vectors.get(index));
         }
         local.nextRow += rowCount;
         return rowCount;
+    }
+
+    @Override
+    public void close() {
+        vectorTypes.values().forEach(DuckDBLogicalType::close);
     }
 }

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
 import io.varve.table.TableException;
-import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
@@ -33,19 +32,22 @@ final class SnapshotViews {
                 return;
             }
             TableInfo info = selectTable(candidates, spellings);
-            if ((spellings.isEmpty() || query.definesCommonTable(name))
-                    && TableSchema.fromTable(info).isEmpty()) {
-                return;
+            try {
+                TableSnapshot table = new TableSnapshot(snapshot, info);
+                long rowEstimate = references.size() > 1 && !spellings.isEmpty()
+                        ? table.computeSize().rowCount()
+                        : 0;
+                session.createView(
+                        table.getName(),
+                        table.getSchema(),
+                        RowSource.ofTable(table, query.findRanges(name, table.getSchema())),
+                        rowEstimate);
+            } catch (TableException e) {
+                // A raw or invalid table fails only the queries that name it.
+                if (!spellings.isEmpty() && !query.definesCommonTable(name)) {
+                    throw e;
+                }
             }
-            TableSnapshot table = new TableSnapshot(snapshot, info);
-            long rowEstimate = references.size() > 1 && !spellings.isEmpty()
-                    ? table.computeSize().rowCount()
-                    : 0;
-            session.createView(
-                    table.getName(),
-                    table.getSchema(),
-                    table.scanBlocks(query.findRanges(name, table.getSchema())),
-                    rowEstimate);
         });
     }
 

@@ -1,13 +1,16 @@
 package io.varve.sql.internal.query;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import io.varve.sql.internal.TemporaryDirectory;
+import io.varve.table.ArrowRows;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
-import io.varve.table.RowBlock;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -26,8 +29,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.DoubleConsumer;
-import org.apache.arrow.c.ArrowArrayStream;
-import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -46,6 +47,7 @@ public final class SqlSession implements AutoCloseable {
     private final TemporaryDirectory directory;
     private final DuckDBConnection connection;
 
+    private final Closer resources = Closer.create();
     private int nameCount;
 
     /** Reads a query's result. */
@@ -82,7 +84,7 @@ public final class SqlSession implements AutoCloseable {
         settings.setProperty("jdbc_stream_results", "true");
         try {
             connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
-            scanFunction.register(connection);
+            scanFunction.registerFunction(connection, ScanFunction.NAME);
         } catch (SQLException e) {
             throw translateError(e);
         }
@@ -105,23 +107,42 @@ public final class SqlSession implements AutoCloseable {
         return allocator;
     }
 
-    /** Creates a view that iterates {@code blocks} anew for each scan. {@code rowEstimate} orders joins; zero is unknown. */
-    public void createView(String name, TableSchema schema, Iterable<RowBlock> blocks, long rowEstimate) {
-        execute("CREATE VIEW " + SqlText.quoteName(name) + " AS "
-                + scanFunction.addSource(schema, blocks, rowEstimate));
+    /** {@code rowEstimate} orders joins; zero is unknown. */
+    public void createView(String name, TableSchema schema, RowSource rows, long rowEstimate) {
+        execute("CREATE VIEW " + SqlText.quoteName(name) + " AS " + addSource(schema, rows, rowEstimate));
     }
 
-    /** Returns the name of a relation that reads {@code reader} once, and then closes it. */
-    public String registerArrowReader(ArrowReader reader) {
-        ArrowArrayStream stream = ArrowArrayStream.allocateNew(allocator);
-        Data.exportArrayStream(allocator, reader, stream);
-        String name = "arrow" + nameCount++;
-        connection.registerArrowStream(name, stream);
-        return name;
+    /** Returns a query that scans {@code rows}. */
+    public String addSource(TableSchema schema, RowSource rows, long rowEstimate) {
+        try {
+            return scanFunction.addSource(connection, schema, rows, rowEstimate);
+        } catch (SQLException e) {
+            throw translateError(e);
+        }
+    }
+
+    /** Thread-safe. */
+    public void closeWithSession(Closeable resource) {
+        synchronized (resources) {
+            resources.register(resource);
+        }
+    }
+
+    public boolean hasRow(String relation, String condition) {
+        return query("SELECT 1 FROM " + relation + " WHERE " + condition + " LIMIT 1", ResultSet::next);
     }
 
     /** Returns the canonical form of an SQL type name. */
     public ColumnType parseType(String name) {
+        ColumnType type = resolveType(name);
+        checkArgument(
+                type.getKind() != ColumnType.Kind.UNSUPPORTED,
+                "A column cannot have the type %s; use a type such as JSON, BLOB or VARCHAR",
+                type);
+        return type;
+    }
+
+    private ColumnType resolveType(String name) {
         try {
             return describeQuery("SELECT " + SqlText.formatTypedNull(name) + " AS value")
                     .get(0)
@@ -186,8 +207,8 @@ public final class SqlSession implements AutoCloseable {
         });
     }
 
-    /** Returns the result, which the caller closes and which must have {@code rowCount} rows. Thread-safe. */
-    public VectorSchemaRoot queryBatch(String sql, long rowCount) {
+    /** Returns the result as {@code schema}. It must have {@code rowCount} rows, and the caller closes it. Thread-safe. */
+    public VectorSchemaRoot queryBatch(String sql, TableSchema schema, long rowCount) {
         try (DuckDBConnection duplicate = connection.duplicate();
                 Statement statement = duplicate.createStatement();
                 ArrowReader batches = exportBatches(statement.executeQuery(sql), rowCount)) {
@@ -195,7 +216,7 @@ public final class SqlSession implements AutoCloseable {
             if (!batches.loadNextBatch() || rows.getRowCount() != rowCount) {
                 throw new IOException("The result has %s rows; expected %s".formatted(rows.getRowCount(), rowCount));
             }
-            return rows.slice(0);
+            return ArrowRows.convertRows(rows, batches, schema, allocator);
         } catch (SQLException | IOException e) {
             reproduceError(sql);
             throw translateError(e);
@@ -225,9 +246,10 @@ public final class SqlSession implements AutoCloseable {
     /** The allocator stays open, because DuckDB's threads may release their last buffers after this returns. */
     @Override
     public void close() {
-        try {
+        try (resources;
+                scanFunction) {
             connection.close();
-        } catch (SQLException e) {
+        } catch (SQLException | IOException e) {
             throw translateError(e);
         } finally {
             directory.close();

@@ -1,43 +1,30 @@
 package io.varve.sql.internal.query;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
-import java.lang.invoke.VarHandle;
+import io.varve.table.ColumnType.Kind;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.sql.SQLException;
-import java.util.HexFormat;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.BitVectorHelper;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.FixedSizeBinaryVector;
+import org.apache.arrow.vector.IntervalMonthDayNanoVector;
 import org.apache.arrow.vector.VarCharVector;
-import org.apache.arrow.vector.types.pojo.ArrowType;
-import org.duckdb.DuckDBBindings;
-import org.duckdb.DuckDBColumnType;
-import org.duckdb.DuckDBLogicalType;
-import org.duckdb.DuckDBWritableVector;
+import org.apache.arrow.vector.complex.FixedSizeListVector;
+import org.apache.arrow.vector.complex.ListVector;
+import org.duckdb.NativeVector;
 
-/** Copies Arrow vectors to DuckDB vectors, whose memory layout is part of DuckDB's C API. Not thread-safe. */
+/** Copies validated Arrow vectors to DuckDB vectors, whose memory layout is part of DuckDB's C API. Not thread-safe. */
 final class VectorCopier {
-    /** The driver's setters convert one object at a time, and cannot express every date and timestamp. */
-    private static final VarHandle VECTOR_DATA = findBufferField("data");
-
-    private static final VarHandle VECTOR_VALIDITY = findBufferField("validity");
-    private static final VarHandle VECTOR_HANDLE = findBufferField("vectorRef");
-    /** Takes concatenated strings, whereas the public setter needs an array for each. */
-    private static final MethodHandle ASSIGN_STRINGS = findStringSetter();
-
     private static final int STRING_BYTES = 16;
     private static final int MAX_INLINE_STRING_BYTES = 12;
 
@@ -47,53 +34,120 @@ final class VectorCopier {
     private int[] offsets = {};
     private long[] lengths = {};
 
-    static DuckDBLogicalType createVectorType(ColumnType type) throws SQLException {
-        if (type.getArrowType() instanceof ArrowType.Decimal decimal) {
-            return DuckDBLogicalType.decimal(decimal.getPrecision(), decimal.getScale());
-        }
-        boolean isText = type.isTextEncoded() || type.equals(ColumnType.BLOB);
-        return DuckDBLogicalType.of(
-                isText
-                        ? DuckDBColumnType.VARCHAR
-                        : DuckDBColumnType.valueOf(type.name().replace(' ', '_')));
+    /** Returns the type of the DuckDB vectors that receive values of {@code type}. */
+    static ColumnType getVectorType(ColumnType type) {
+        return type.mapTypes(part -> part.isTextEncoded() && part.getKind() != Kind.JSON ? ColumnType.VARCHAR : part);
     }
 
-    /** Returns the select list entry that gives the copied values their column's type. */
-    static String formatDecoder(Column column) {
-        String name = SqlText.quoteName(column.name());
-        if (column.type().equals(ColumnType.BLOB)) {
-            return "unhex(" + name + ") AS " + name;
-        }
-        // The type comes from the store, so it is passed as a string and never as SQL.
-        return column.type().isTextEncoded() && !column.type().equals(ColumnType.NULL)
-                ? "cast_to_type(%s, %s) AS %s"
-                        .formatted(name, SqlText.formatTypedNull(column.type().name()), name)
-                : name;
+    /** Returns the select list entry that gives {@code value}, which has the vector type, the type of {@code column}. */
+    static String formatDecoder(String value, Column column) {
+        ColumnType type = ValueSql.replaceNullType(column.type());
+        // An unsupported type's name comes from the store unparsed, so it is passed as a string and never as SQL.
+        return (type.equals(getVectorType(type))
+                        ? value
+                        : "cast_to_type(%s, %s)".formatted(value, SqlText.formatTypedNull(type.toSql())))
+                + " AS " + SqlText.quoteName(column.name());
     }
 
-    /** {@code start} must be a multiple of 8. */
-    void copyValues(FieldVector source, int start, int count, DuckDBWritableVector target) {
-        ByteBuffer data = ((ByteBuffer) VECTOR_DATA.get(target)).duplicate().order(ByteOrder.nativeOrder());
-        if (source instanceof BaseVariableWidthVector) {
-            copyStrings(source, start, count, target, data);
-        } else if (source instanceof BitVector) {
-            for (int row = 0; row < count; row++) {
-                data.put(row, (byte) BitVectorHelper.get(source.getDataBuffer(), start + row));
-            }
-        } else if (source instanceof DecimalVector decimals && decimals.getPrecision() <= 18) {
-            copyShortDecimals(decimals, start, count, data);
+    void copyValues(FieldVector source, ColumnType type, int start, int count, NativeVector target) {
+        if (count == 0) {
+            return;
+        }
+        if (type.isNested()) {
+            copyChildren(source, type, start, count, target);
+        } else if (source instanceof BaseVariableWidthVector) {
+            copyStrings(source, start, count, target);
         } else {
-            int width = ((BaseFixedWidthVector) source).getTypeWidth();
-            data.put(source.getDataBuffer().nioBuffer((long) start * width, count * width));
+            copyFixedWidthValues((BaseFixedWidthVector) source, start, count, target);
         }
-        ((ByteBuffer) VECTOR_VALIDITY.get(target))
-                .duplicate()
-                .put(source.getValidityBuffer().nioBuffer(start / 8, (count + 7) / 8));
+        copyValidity(source.getValidityBuffer(), start, count, target);
     }
 
-    private void copyStrings(FieldVector source, int start, int count, DuckDBWritableVector target, ByteBuffer data) {
+    private static void copyValidity(ArrowBuf bitmap, int start, int count, NativeVector target) {
+        int shift = start % 8;
+        BitSet validity = BitSet.valueOf(bitmap.nioBuffer(start / 8, (shift + count + 7) / 8))
+                .get(shift, shift + count);
+        if (validity.nextClearBit(0) < count) {
+            target.getValidity(count).put(Arrays.copyOf(validity.toByteArray(), (count + 7) / 8));
+        }
+    }
+
+    private void copyChildren(FieldVector source, ColumnType type, int start, int count, NativeVector target) {
+        List<FieldVector> children = source.getChildrenFromFields();
+        if (source instanceof FixedSizeListVector array) {
+            int size = array.getListSize();
+            copyValues(children.get(0), type.getChildType(0), start * size, count * size, target.getArrayElements());
+        } else if (source instanceof ListVector list) {
+            int firstElement = list.getElementStartIndex(start);
+            int elementCount = list.getElementStartIndex(start + count) - firstElement;
+            copyValues(
+                    children.get(0),
+                    type.getChildType(0),
+                    firstElement,
+                    elementCount,
+                    target.allocateElements(elementCount));
+            ByteBuffer entries = target.getValues(16L * count);
+            for (int row = start; row < start + count; row++) {
+                int offset = list.getElementStartIndex(row);
+                entries.putLong((long) offset - firstElement).putLong((long) list.getElementEndIndex(row) - offset);
+            }
+        } else {
+            for (int index = 0; index < children.size(); index++) {
+                copyValues(children.get(index), type.getChildType(index), start, count, target.getField(index));
+            }
+        }
+    }
+
+    private static void copyFixedWidthValues(BaseFixedWidthVector source, int start, int count, NativeVector target) {
+        if (source instanceof BitVector) {
+            ByteBuffer output = target.getValues(count);
+            for (int row = 0; row < count; row++) {
+                output.put((byte) BitVectorHelper.get(source.getDataBuffer(), start + row));
+            }
+            return;
+        }
+        int width = source.getTypeWidth();
+        ByteBuffer input = source.getDataBuffer()
+                .nioBuffer((long) start * width, count * width)
+                .order(ByteOrder.LITTLE_ENDIAN);
+        if (source instanceof DecimalVector decimals && decimals.getPrecision() <= 18) {
+            copyShortDecimals(input, decimals.getPrecision(), count, target);
+        } else if (width >= 16 && !(source instanceof DecimalVector)) {
+            copyWideValues(source, input, target.getValues(16L * count));
+        } else {
+            target.getValues(input.limit()).put(input);
+        }
+    }
+
+    private static void copyWideValues(BaseFixedWidthVector source, ByteBuffer input, ByteBuffer output) {
+        for (int offset = 0; offset < input.limit(); offset += source.getTypeWidth()) {
+            long first = input.getLong(offset);
+            long second = input.getLong(offset + 8);
+            if (source instanceof FixedSizeBinaryVector) {
+                // A UUID is a 128-bit integer whose sign bit is inverted.
+                output.putLong(Long.reverseBytes(second)).putLong(Long.reverseBytes(first) ^ Long.MIN_VALUE);
+            } else {
+                // An interval has microseconds, and a HUGEINT the low half of its Arrow decimal.
+                output.putLong(first).putLong(source instanceof IntervalMonthDayNanoVector ? second / 1000 : second);
+            }
+        }
+    }
+
+    private static void copyShortDecimals(ByteBuffer input, int precision, int count, NativeVector target) {
+        int width = precision > 9 ? Long.BYTES : precision > 4 ? Integer.BYTES : Short.BYTES;
+        ByteBuffer output = target.getValues((long) width * count);
+        for (int row = 0; row < count; row++) {
+            long unscaled = input.getLong(row * DecimalVector.TYPE_WIDTH);
+            switch (width) {
+                case Long.BYTES -> output.putLong(unscaled);
+                case Integer.BYTES -> output.putInt((int) unscaled);
+                default -> output.putShort((short) unscaled);
+            }
+        }
+    }
+
+    private void copyStrings(FieldVector source, int start, int count, NativeVector target) {
         if (lengths.length != count) {
-            inlineStrings = new byte[count * STRING_BYTES];
             offsets = new int[count + 1];
             lengths = new long[count];
         }
@@ -102,80 +156,35 @@ final class VectorCopier {
                 .order(ByteOrder.nativeOrder())
                 .asIntBuffer()
                 .get(offsets);
-
         int textBytes = offsets[count] - offsets[0];
         text = Bytes.ensureCapacity(text, textBytes, textBytes / 8);
         source.getDataBuffer().getBytes(offsets[0], text, 0, textBytes);
-        boolean isText = source instanceof VarCharVector;
-        if (isText && copyInlineStrings(data)) {
-            return;
-        }
-        int expansion = isText ? 1 : 2;
+        long maxLength = 0;
         for (int row = 0; row < count; row++) {
-            lengths[row] = (long) expansion * (offsets[row + 1] - offsets[row]);
-            // Native code reads these lengths.
-            checkState(offsets[row + 1] >= offsets[row], "A block has decreasing string offsets");
+            lengths[row] = (long) offsets[row + 1] - offsets[row];
+            maxLength = Math.max(maxLength, lengths[row]);
         }
-        byte[] values =
-                isText ? text : HexFormat.of().formatHex(text, 0, textBytes).getBytes(UTF_8);
-        try {
-            ASSIGN_STRINGS.invokeExact(
-                    (ByteBuffer) VECTOR_HANDLE.get(target), 0L, values, lengths, expansion * textBytes);
-        } catch (Throwable e) {
-            Throwables.throwIfUnchecked(e);
-            throw new IllegalStateException("DuckDB refused the strings of column '" + source.getName() + "'", e);
+        if (maxLength <= MAX_INLINE_STRING_BYTES) {
+            copyInlineStrings(target);
+        } else if (source instanceof VarCharVector) {
+            target.setStrings(text, lengths, textBytes);
+        } else {
+            for (int row = 0; row < count; row++) {
+                target.setBlob(row, Arrays.copyOfRange(text, offsets[row] - offsets[0], offsets[row + 1] - offsets[0]));
+            }
         }
     }
 
-    /** Returns false if a string is too long to be stored within the vector. */
-    private boolean copyInlineStrings(ByteBuffer target) {
-        // The driver has zeroed the vector, and DuckDB needs zeros after each string.
-        target.get(0, inlineStrings);
+    private void copyInlineStrings(NativeVector target) {
+        int size = lengths.length * STRING_BYTES;
+        inlineStrings = Bytes.ensureCapacity(inlineStrings, size, 0);
+        // DuckDB needs zeros after each string.
+        Arrays.fill(inlineStrings, 0, size, (byte) 0);
         for (int row = 0; row < lengths.length; row++) {
-            int length = offsets[row + 1] - offsets[row];
-            if (length > MAX_INLINE_STRING_BYTES) {
-                return false;
-            }
-            inlineStrings[row * STRING_BYTES] = (byte) length;
-            System.arraycopy(
-                    text, offsets[row] - offsets[0], inlineStrings, row * STRING_BYTES + Integer.BYTES, length);
+            inlineStrings[row * STRING_BYTES] = (byte) lengths[row];
+            System.arraycopy(text, offsets[row] - offsets[0], inlineStrings, row * STRING_BYTES + Integer.BYTES, (int)
+                    lengths[row]);
         }
-        target.put(inlineStrings);
-        return true;
-    }
-
-    private static void copyShortDecimals(DecimalVector source, int start, int count, ByteBuffer target) {
-        for (long row = start; row < (long) start + count; row++) {
-            long unscaled = source.getDataBuffer().getLong(row * DecimalVector.TYPE_WIDTH);
-            if (source.getPrecision() > 9) {
-                target.putLong(unscaled);
-            } else if (source.getPrecision() > 4) {
-                target.putInt((int) unscaled);
-            } else {
-                target.putShort((short) unscaled);
-            }
-        }
-    }
-
-    private static MethodHandle findStringSetter() {
-        try {
-            return MethodHandles.privateLookupIn(DuckDBBindings.class, MethodHandles.lookup())
-                    .findStatic(
-                            DuckDBBindings.class,
-                            "duckdb_vector_assign_string_elements",
-                            MethodType.methodType(
-                                    void.class, ByteBuffer.class, long.class, byte[].class, long[].class, int.class));
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("This DuckDB driver cannot assign concatenated strings", e);
-        }
-    }
-
-    private static VarHandle findBufferField(String name) {
-        try {
-            return MethodHandles.privateLookupIn(DuckDBWritableVector.class, MethodHandles.lookup())
-                    .findVarHandle(DuckDBWritableVector.class, name, ByteBuffer.class);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("This DuckDB driver has no DuckDBWritableVector." + name, e);
-        }
+        target.getValues(size).put(inlineStrings, 0, size);
     }
 }

@@ -1,0 +1,121 @@
+package io.varve.sql.internal.importer;
+
+import com.google.common.base.Ascii;
+import io.varve.sql.internal.query.SqlText;
+import io.varve.sql.internal.query.ValueSql;
+import io.varve.table.ArrowRows;
+import io.varve.table.ColumnType;
+import io.varve.table.ColumnType.Kind;
+import java.util.EnumSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the SQL expression that converts a file's column exactly, or fails the query. Its result has the form of {@link
+ * ValueSql#formatForArrow}, in which a nested value may still be text.
+ *
+ * @param failurePrefix starts the query's error message, which ends with the hexadecimal text of the value
+ */
+record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
+    static String formatNull(ColumnType target) {
+        return target.equals(ColumnType.BLOB) ? "NULL::BLOB" : "NULL::VARCHAR";
+    }
+
+    String formatConversion(SourceColumn source, ColumnType target) {
+        ColumnType type = source.type();
+        if (ColumnType.NULL.equals(type)) {
+            return formatNull(target);
+        }
+        if (target.equals(type)) {
+            return new ValueSql(source.value(), target).formatForArrow();
+        }
+        if (target.equals(ColumnType.VARCHAR)) {
+            return source.formatText();
+        }
+        String isPresent =
+                source.formatText() + ((source.excludedKinds() & ValueKind.BLANK) == 0 ? " <> ''" : " IS NOT NULL");
+        if (target.isNested()) {
+            boolean isJson = ColumnType.JSON.equals(type) || (source.requiredKinds() & ValueKind.JSON) != 0;
+            return type != null && type.isNested()
+                    ? formatNested(new ValueSql(source.value(), type), target)
+                    : "CASE WHEN %s THEN %s END"
+                            .formatted(isPresent, isJson ? markAsJson(source.formatText()) : source.formatText());
+        }
+        String converted = target.equals(ColumnType.NULL) ? "NULL" : formatScalar(source, target);
+        return "coalesce(%s, CASE WHEN %s THEN error(%s || hex(%s)) END)"
+                .formatted(
+                        new ValueSql("(" + converted + ")", target).formatForArrow(),
+                        isPresent,
+                        failurePrefix,
+                        source.formatText());
+    }
+
+    private String formatNested(ValueSql value, ColumnType target) {
+        ColumnType type = value.type();
+        if (type.hasElements()
+                && target.hasElements()
+                && (type.getKind() == Kind.MAP) == (target.getKind() == Kind.MAP)) {
+            return value.mapChildren((element, index) -> formatPart(element, target.getChildType(0)));
+        }
+        List<String> names = listFieldNames(type);
+        List<String> targetNames = listFieldNames(target);
+        // A union's tag is the position of its member.
+        boolean hasMatchingFields =
+                target.getKind() == Kind.UNION ? targetNames.equals(names) : targetNames.containsAll(names);
+        if (type.hasElements() || target.hasElements() || !hasMatchingFields) {
+            return markAsJson(value.formatJson());
+        }
+        return value.formatStruct(target.getChildren(), index -> {
+            int sourceIndex = names.indexOf(targetNames.get(index));
+            return sourceIndex < 0
+                    ? formatNull(target.getChildType(index))
+                    : formatPart(value.getField(sourceIndex), target.getChildType(index));
+        });
+    }
+
+    private static String markAsJson(String text) {
+        return "(" + SqlText.quoteString(ArrowRows.JSON_TEXT_PREFIX) + " || " + text + ")";
+    }
+
+    private String formatPart(ValueSql part, ColumnType target) {
+        return formatConversion(SourceColumn.ofTyped("part", part), target);
+    }
+
+    private static List<String> listFieldNames(ColumnType type) {
+        return type.getChildren().stream()
+                .map(field -> Ascii.toLowerCase(field.name()))
+                .toList();
+    }
+
+    /** Returns an expression that is null unless the conversion is exact. */
+    private String formatScalar(SourceColumn source, ColumnType target) {
+        String parsed = new TextParser(source, dateFormat).formatConversion(target);
+        if (target.getKind() == Kind.DATE || target.getKind() == Kind.TIMESTAMP) {
+            // An export also has infinities and years that ISO 8601 does not cover.
+            return "coalesce(%1$s, CASE WHEN TRY(%2$s::%3$s::VARCHAR) = %2$s THEN TRY_CAST(%2$s AS %3$s) END)"
+                    .formatted(parsed, source.formatText(), target);
+        }
+        ColumnType type = source.type();
+        if (type == null
+                || !isNumber(type)
+                || !isNumber(target)
+                || (type.getKind() != Kind.FLOATING_POINT && target.getKind() != Kind.FLOATING_POINT)) {
+            return parsed;
+        }
+        // The shortest text of a float is not its value: 123456792 prints as 123456790.
+        String value = source.value();
+        if (type.getKind() == Kind.DECIMAL) {
+            return parsed;
+        }
+        if (target.getKind() == Kind.DECIMAL) {
+            return "CASE WHEN %1$s = trunc(%1$s) THEN TRY_CAST(TRY_CAST(%1$s AS HUGEINT) AS %2$s) ELSE %3$s END"
+                    .formatted(value, target, parsed);
+        }
+        return "CASE WHEN TRY_CAST(TRY_CAST(%1$s AS %2$s) AS %3$s) = %1$s THEN TRY_CAST(%1$s AS %2$s) END"
+                .formatted(value, target, type);
+    }
+
+    private static boolean isNumber(ColumnType type) {
+        return EnumSet.of(Kind.INTEGER, Kind.DECIMAL, Kind.FLOATING_POINT).contains(type.getKind());
+    }
+}

@@ -1,0 +1,218 @@
+package io.varve.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
+import io.varve.protocol.BufferPool;
+import io.varve.table.ColumnType.Kind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that an array is well-formed and holds only values of its type. Native code reads it afterwards. */
+final class ArrayValidator {
+    /** The first instants that DuckDB can print, in microseconds and in nanoseconds. */
+    private static final long MIN_MICROS = -9_223_372_022_400_000_000L;
+
+    private static final long MIN_NANOS = -9_223_286_400_000_000_000L;
+
+    private ArrayValidator() {}
+
+    /** Throws {@link IllegalArgumentException}, which names the column, unless {@code array} holds values of {@code type}. */
+    static void checkColumn(ArrowArray array, ColumnType type) {
+        ArrowTypes.checkField(array.field(), type);
+        try {
+            checkBuffers(array);
+            checkValues(
+                    array, ArrowTypes.holdsSqlText(array.field(), type) ? ColumnType.VARCHAR : type, 0, array.length());
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "column '%s' of type %s has %s".formatted(array.field().getName(), type, e.getMessage()), e);
+        }
+    }
+
+    private static void checkBuffers(ArrowArray array) {
+        long length = array.length();
+        array.children().forEach(ArrayValidator::checkBuffers);
+        checkSize(array.buffers().get(0), array.nullCount() == 0 ? 0 : length);
+        if (array.buffers().size() == 1) {
+            long childLength = length * array.getOffset(1);
+            for (ArrowArray child : array.children()) {
+                checkArgument(
+                        child.length() >= childLength,
+                        "a child array of %s values; expected %s",
+                        child.length(),
+                        childLength);
+            }
+        } else if (!array.isVariableWidth() && array.children().isEmpty()) {
+            checkSize(array.getValues(), length * ArrowTypes.getBitWidth(array.getType()));
+        } else if (length > 0) {
+            checkSize(array.buffers().get(1), 32 * (length + 1));
+            checkOffsets(array);
+        }
+    }
+
+    private static void checkSize(ByteBuffer buffer, long bitCount) {
+        checkArgument(
+                8L * buffer.limit() >= bitCount,
+                "a buffer of %s bytes; expected %s",
+                buffer.limit(),
+                (bitCount + 7) / 8);
+    }
+
+    private static void checkOffsets(ArrowArray array) {
+        int[] offsets = array.copyOffsets();
+        int previous = 0;
+        for (int offset : offsets) {
+            checkArgument(offset >= previous, "decreasing offsets");
+            previous = offset;
+        }
+        int limit = array.isVariableWidth()
+                ? array.getValues().limit()
+                : array.children().get(0).length();
+        checkArgument(previous <= limit, "the offset %s; expected at most %s", previous, limit);
+        if (array.getType() instanceof ArrowType.Utf8 && !isAscii(array.getValues(), offsets[0], previous)) {
+            byte[] text = BufferPool.acquireBuffer(previous);
+            array.getValues().get(0, text, 0, previous);
+            for (int index = 0; index < array.length(); index++) {
+                checkArgument(
+                        Utf8.isWellFormed(text, offsets[index], offsets[index + 1] - offsets[index]),
+                        "invalid UTF-8 at index %s",
+                        index);
+            }
+            BufferPool.releaseBuffer(text);
+        }
+    }
+
+    private static boolean isAscii(ByteBuffer text, int start, int end) {
+        long bits = 0;
+        int index = start;
+        for (; index + Long.BYTES <= end; index += Long.BYTES) {
+            bits |= text.getLong(index);
+        }
+        for (; index < end; index++) {
+            bits |= text.get(index);
+        }
+        return (bits & 0x8080808080808080L) == 0;
+    }
+
+    /** Skips the children of a null, which may hold anything. */
+    private static void checkValues(ArrowArray array, ColumnType type, int start, int end) {
+        ArrowArray.RangeConsumer check = createCheck(array, type);
+        if (check != null) {
+            check.acceptRange(start, end);
+        }
+    }
+
+    private static ArrowArray.@Nullable RangeConsumer createCheck(ArrowArray array, ColumnType type) {
+        List<ArrowArray.RangeConsumer> childChecks = new ArrayList<>();
+        for (int index = 0; index < array.children().size(); index++) {
+            Optional.ofNullable(createCheck(array.children().get(index), type.getChildType(index)))
+                    .ifPresent(childChecks::add);
+        }
+        IntPredicate isValid = createPredicate(array, type);
+        if (isValid == null && childChecks.isEmpty()) {
+            return null;
+        }
+        ArrowArray.RangeConsumer runCheck = (start, end) -> {
+            for (int index = start; isValid != null && index < end; index++) {
+                checkArgument(isValid.test(index), "an invalid or out-of-range %s value at index %s", type, index);
+            }
+            childChecks.forEach(check -> check.acceptRange(array.getOffset(start), array.getOffset(end)));
+        };
+        return (start, end) -> ArrowArray.forEachRun(array::isNull, start, end, runCheck);
+    }
+
+    /** Returns null if every value of the layout is valid. */
+    private static @Nullable IntPredicate createPredicate(ArrowArray array, ColumnType type) {
+        ByteBuffer values = array.getValues();
+        if (type.isTextEncoded()) {
+            return index -> TextFormats.isValidText(new String(array.getBytes(index), UTF_8), type);
+        }
+        if (type.getArrowType() instanceof ArrowType.Decimal) {
+            return createRangePredicate(array, FixedPoint.ofType(type));
+        }
+        return switch (type.getKind()) {
+            case DATE -> index -> values.getInt(4 * index) != Integer.MIN_VALUE;
+            case TIME -> {
+                long maximum = 86_400_000_000_000L / ArrowTypes.getUnitNanos(type.getArrowType());
+                yield index -> Long.compareUnsigned(values.getLong(8 * index), maximum) <= 0;
+            }
+            case TIMESTAMP -> createTimestampPredicate(values, ArrowTypes.getUnitNanos(type.getArrowType()));
+            case INTERVAL -> index -> values.getLong(16 * index + 8) % 1000 == 0;
+            case MAP -> index -> hasDistinctKeys(array, index);
+            case UNION -> index -> hasOnlyTaggedMember(array.children(), index);
+            default -> null;
+        };
+    }
+
+    private static IntPredicate createRangePredicate(ArrowArray array, FixedPoint range) {
+        ByteBuffer values = array.getValues();
+        long maximum = range.maximum()
+                .unscaledValue()
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValue();
+        return index -> {
+            if (range.byteWidth() == 16) {
+                long lowBits = values.getLong(16 * index);
+                if (values.getLong(16 * index + 8) == lowBits >> 63 && lowBits <= maximum && lowBits >= -maximum) {
+                    return true;
+                }
+            }
+            byte[] bytes = array.getBytes(index);
+            Bytes.reverse(bytes);
+            return range.isInRange(new BigDecimal(new BigInteger(bytes), range.scale()));
+        };
+    }
+
+    private static IntPredicate createTimestampPredicate(ByteBuffer values, long unitNanos) {
+        long minimum = unitNanos == 1 ? MIN_NANOS : MIN_MICROS / (unitNanos / 1000);
+        long maximum = Long.MAX_VALUE / Math.max(1, unitNanos / 1000);
+        return index -> {
+            long value = values.getLong(8 * index);
+            return (value >= minimum && value <= maximum) || Math.abs(value) == Long.MAX_VALUE;
+        };
+    }
+
+    private static boolean hasOnlyTaggedMember(List<ArrowArray> children, int index) {
+        int selected = 1 + Byte.toUnsignedInt(children.get(0).getValues().get(index));
+        return !children.get(0).isNull(index)
+                && selected < children.size()
+                && IntStream.range(1, children.size())
+                        .allMatch(member ->
+                                member == selected || children.get(member).isNull(index));
+    }
+
+    private static boolean hasDistinctKeys(ArrowArray map, int index) {
+        ArrowArray entries = map.children().get(0);
+        ArrowArray keys = entries.children().get(0);
+        Set<Object> distinctKeys = new HashSet<>();
+        return IntStream.range(map.getOffset(index), map.getOffset(index + 1))
+                .allMatch(entry ->
+                        !entries.isNull(entry) && !keys.isNull(entry) && distinctKeys.add(readKey(keys, entry)));
+    }
+
+    private static Object readKey(ArrowArray array, int index) {
+        if (array.isNull(index)) {
+            return Kind.NULL;
+        }
+        if (array.children().isEmpty()) {
+            return ByteBuffer.wrap(array.getBytes(index));
+        }
+        return array.children().stream()
+                .flatMap(child -> IntStream.range(array.getOffset(index), array.getOffset(index + 1))
+                        .mapToObj(childIndex -> readKey(child, childIndex)))
+                .toList();
+    }
+}

@@ -1,0 +1,131 @@
+package io.varve.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Strings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Converts Arrow data from any producer to the vectors that tables use. */
+public final class ArrowRows {
+    /** Marks the text of a nested value as JSON, as in RFC 7464. In SQL text, {@code [null]} holds the JSON value null. */
+    public static final String JSON_TEXT_PREFIX = "\u001e";
+
+    static final DictionaryProvider NO_DICTIONARIES = new DictionaryProvider.MapDictionaryProvider();
+
+    private ArrowRows() {}
+
+    /** Returns the column types that hold the fields of {@code schema}, or throws {@link TableException}. */
+    public static TableSchema inferSchema(Schema schema, DictionaryProvider dictionaries) {
+        List<Column> columns = new ArrayList<>();
+        for (Field field : schema.getFields()) {
+            String name = Strings.isNullOrEmpty(field.getName()) ? "column" + columns.size() : field.getName();
+            try {
+                columns.add(new Column(name, ArrowTypes.inferType(field, dictionaries)));
+            } catch (IllegalArgumentException e) {
+                throw new TableException("column '" + name + "': " + e.getMessage(), e);
+            }
+        }
+        try {
+            return new TableSchema(columns);
+        } catch (IllegalArgumentException e) {
+            throw new TableException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /**
+     * Returns {@code rows} with the names and layouts of {@code schema}, whose columns match by position. Each vector holds
+     * the text of its column's values, or a type that {@link ColumnType#canWidenTo} the column's. The caller closes both.
+     *
+     * @throws InexactValueException if a value would change
+     */
+    public static VectorSchemaRoot convertRows(
+            VectorSchemaRoot rows, DictionaryProvider dictionaries, TableSchema schema, BufferAllocator allocator) {
+        checkArgument(
+                rows.getFieldVectors().size() == schema.columns().size(),
+                "rows has %s columns; expected %s",
+                rows.getFieldVectors().size(),
+                schema.columns().size());
+        return createRows(schema.columns(), rows.getRowCount(), allocator, (target, index) -> {
+            Column column = schema.columns().get(index);
+            FieldVector source = rows.getVector(index);
+            if (!ArrowTypes.hasLayout(source.getField(), column.type())) {
+                ColumnType sourceType = ArrowTypes.inferType(source.getField(), dictionaries);
+                checkArgument(
+                        isConvertible(sourceType, column.type()),
+                        "Column '%s' has values of type %s; expected %s",
+                        column.name(),
+                        sourceType,
+                        column.type());
+            }
+            convertVector(source, dictionaries, target, column);
+        });
+    }
+
+    /** Throws {@link TableException} unless {@code rows}, which has the layouts of {@code schema}, holds only valid values. */
+    public static void checkRows(VectorSchemaRoot rows, TableSchema schema) {
+        try {
+            for (int index = 0; index < schema.columns().size(); index++) {
+                ArrayValidator.checkColumn(
+                        ArrowArray.ofVector(rows.getVector(index)),
+                        schema.columns().get(index).type());
+            }
+        } catch (IllegalArgumentException e) {
+            throw new TableException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static boolean isConvertible(ColumnType source, ColumnType target) {
+        if (source.canWidenTo(target) || (source.equals(ColumnType.VARCHAR) && !target.equals(ColumnType.BLOB))) {
+            return true;
+        }
+        if (source.hasElements() && target.hasElements()) {
+            return isConvertible(source.getChildType(0), target.getChildType(0));
+        }
+        return source.isNested()
+                && source.getArrowType().equals(target.getArrowType())
+                && source.getChildren().stream()
+                        .allMatch(child -> target.getChildren().stream()
+                                .anyMatch(other -> other.name().equals(child.name())
+                                        && isConvertible(child.type(), other.type())));
+    }
+
+    /** {@code writer} fills the empty vector of each column index. Values that it omits are null. */
+    static VectorSchemaRoot createRows(
+            List<Column> columns, int rowCount, BufferAllocator allocator, ObjIntConsumer<FieldVector> writer) {
+        VectorSchemaRoot rows = VectorSchemaRoot.create(
+                new Schema(columns.stream().map(Column::toField).toList()), allocator);
+        try {
+            for (int index = 0; index < columns.size(); index++) {
+                writer.accept(rows.getVector(index), index);
+            }
+            rows.setRowCount(rowCount);
+            return rows;
+        } catch (RuntimeException e) {
+            rows.close();
+            throw e;
+        }
+    }
+
+    /** Copies a nested vector even if it has the layout, because DuckDB requires that the children of a null are null. */
+    static void convertVector(FieldVector source, DictionaryProvider dictionaries, FieldVector target, Column column) {
+        if (!column.type().isNested()
+                && source.getClass() == target.getClass()
+                && ArrowTypes.hasLayout(source.getField(), column.type())) {
+            source.makeTransferPair(target).splitAndTransfer(0, source.getValueCount());
+            return;
+        }
+        try {
+            new VectorAppender(source, target, column.type(), dictionaries).appendRange(0, 0, source.getValueCount());
+        } catch (InexactValueException e) {
+            throw new InexactValueException(column, e.getValue());
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.varve.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.table.ColumnType.Kind;
+import java.math.BigDecimal;
+import java.util.function.IntFunction;
+import org.apache.arrow.vector.BaseFixedWidthVector;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.FixedSizeBinaryVector;
+import org.apache.arrow.vector.FloatingPointVector;
+import org.apache.arrow.vector.IntervalDayVector;
+import org.apache.arrow.vector.IntervalYearVector;
+import org.apache.arrow.vector.UInt8Vector;
+import org.apache.arrow.vector.VariableWidthFieldVector;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+
+/** Converts the values of a vector without children to a type with another layout. */
+final class ScalarConverter {
+    private ScalarConverter() {}
+
+    /** Returns a function from an index to a value of {@code column}, in the form that {@link ValueParser} returns. */
+    static IntFunction<Object> createReader(FieldVector source, Column column) {
+        ColumnType type = column.type();
+        if (source instanceof VariableWidthFieldVector strings) {
+            return type.getArrowType() instanceof ArrowType.Utf8 || type.equals(ColumnType.BLOB)
+                    ? strings::get
+                    : index -> ValueParser.parseValue(new String(strings.get(index), UTF_8), column);
+        }
+        if (source instanceof FixedSizeBinaryVector bytes) {
+            checkArgument(type.equals(ColumnType.BLOB), "%s cannot be read as %s", source.getField(), type);
+            return bytes::get;
+        }
+        if (source instanceof FloatingPointVector numbers) {
+            return index -> ScalarText.encodeFloatingPoint(numbers.getValueAsDouble(index), type);
+        }
+        if (type.getKind() == Kind.FLOATING_POINT) {
+            return index ->
+                    ScalarText.encodeFloatingPoint(readNumber(source, index).doubleValue(), type);
+        }
+        if (type.getKind() == Kind.INTEGER || type.getKind() == Kind.DECIMAL) {
+            FixedPoint encoding = FixedPoint.ofType(type);
+            return index -> encoding.encodeValue(readNumber(source, index));
+        }
+        if (source instanceof IntervalYearVector months) {
+            return index -> ScalarText.encodeInterval(months.get(index), 0, BigDecimal.ZERO);
+        }
+        if (source instanceof IntervalDayVector) {
+            return index -> ScalarText.encodeInterval(
+                    0,
+                    IntervalDayVector.getDays(source.getDataBuffer(), index),
+                    BigDecimal.valueOf(IntervalDayVector.getMilliseconds(source.getDataBuffer(), index), 3));
+        }
+        return index -> convertTime((BaseFixedWidthVector) source, index, column);
+    }
+
+    private static BigDecimal readNumber(FieldVector source, int index) {
+        if (source instanceof UInt8Vector unsigned) {
+            return new BigDecimal(unsigned.getObjectNoOverflow(index));
+        }
+        return source instanceof BaseIntVector integers
+                ? BigDecimal.valueOf(integers.getValueAsLong(index))
+                : (BigDecimal) source.getObject(index);
+    }
+
+    private static byte[] convertTime(BaseFixedWidthVector source, int index, Column column) {
+        long unitCount = source.getTypeWidth() == 4
+                ? source.getDataBuffer().getInt(4L * index)
+                : source.getDataBuffer().getLong(8L * index);
+        BigDecimal seconds = BigDecimal.valueOf(
+                        ArrowTypes.getUnitNanos(source.getField().getType()), 9)
+                .multiply(BigDecimal.valueOf(unitCount));
+        try {
+            return column.type().getKind() == Kind.INTERVAL
+                    ? ScalarText.encodeInterval(0, 0, seconds)
+                    : ScalarText.encodeSeconds(seconds, column.type());
+        } catch (ArithmeticException e) {
+            throw new InexactValueException(column, seconds.toPlainString() + " s");
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package io.varve.table;
+
+import com.google.common.collect.Iterables;
+import io.varve.table.ColumnType.Kind;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.vector.BaseFixedWidthVector;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BaseVariableWidthVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.BitVectorHelper;
+import org.apache.arrow.vector.ExtensionTypeVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.NullVector;
+import org.apache.arrow.vector.complex.FixedSizeListVector;
+import org.apache.arrow.vector.complex.LargeListVector;
+import org.apache.arrow.vector.complex.ListVector;
+import org.apache.arrow.vector.complex.ListViewVector;
+import org.apache.arrow.vector.complex.RunEndEncodedVector;
+import org.apache.arrow.vector.complex.StructVector;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies ranges of any Arrow vector to the end of a vector with a column type's layout. It copies nothing under a null, so
+ * equal values give equal buffers. The caller sets the target's value count afterwards.
+ */
+final class VectorAppender {
+    private final FieldVector source;
+    private final FieldVector target;
+    private final ColumnType type;
+    private final DictionaryProvider dictionaries;
+    private final boolean hasNulls;
+    private final RunCopier copier;
+
+    /** Copies {@code count} non-null values from the index {@code start} of the source to {@code offset} of the target. */
+    private interface RunCopier {
+        void copyRun(int start, int offset, int count);
+    }
+
+    private interface ValueCopier {
+        void copyValue(int sourceIndex, int targetIndex);
+    }
+
+    VectorAppender(FieldVector source, FieldVector target, ColumnType type, DictionaryProvider dictionaries) {
+        this.source = source instanceof ExtensionTypeVector<?> extension ? extension.getUnderlyingVector() : source;
+        this.target = target;
+        this.type = type;
+        this.dictionaries = dictionaries;
+        hasNulls = this.source.getNullCount() > 0;
+        copier = createCopier();
+    }
+
+    /** {@code offset} must be beyond every earlier range. Throws {@link InexactValueException} if a value would change. */
+    void appendRange(int start, int offset, int count) {
+        Objects.checkFromIndexSize(start, count, source.getValueCount());
+        if (hasNulls) {
+            ArrowArray.forEachRun(
+                    source::isNull,
+                    start,
+                    start + count,
+                    (from, to) -> copier.copyRun(from, offset + from - start, to - from));
+        } else if (count > 0) {
+            copier.copyRun(start, offset, count);
+        }
+    }
+
+    private RunCopier createCopier() {
+        if (source instanceof NullVector) {
+            return (start, offset, count) -> {};
+        }
+        if (source.getField().getDictionary() != null) {
+            VectorAppender values = new VectorAppender(
+                    ArrowTypes.getDictionary(source.getField(), dictionaries), target, type, dictionaries);
+            return copyEach((from, to) ->
+                    values.appendRange(Math.toIntExact(((BaseIntVector) source).getValueAsLong(from)), to, 1));
+        }
+        if (source instanceof RunEndEncodedVector runs) {
+            VectorAppender values = new VectorAppender(runs.getValuesVector(), target, type, dictionaries);
+            return copyEach((from, to) -> values.appendRange(runs.getPhysicalIndex(from), to, 1));
+        }
+        if (!source.getChildrenFromFields().isEmpty()) {
+            return target instanceof StructVector ? createStructCopier() : createListCopier();
+        }
+        ArrowType sourceType = ArrowTypes.getStorageType(source.getField());
+        if (sourceType instanceof ArrowType.Timestamp timestamp && timestamp.getTimezone() != null) {
+            sourceType = new ArrowType.Timestamp(timestamp.getUnit(), "UTC");
+        }
+        if (!sourceType.equals(type.getArrowType())) {
+            IntFunction<Object> reader = ScalarConverter.createReader(source, new Column("value", type));
+            return copyEach((from, to) -> writeValue(target, to, reader.apply(from)));
+        }
+        if (type.getKind() == Kind.BOOLEAN) {
+            return copyEach((from, to) -> target.copyFromSafe(from, to, source));
+        }
+        return target instanceof BaseVariableWidthVector ? this::copyStrings : this::copyFixedWidthValues;
+    }
+
+    private static RunCopier copyEach(ValueCopier copier) {
+        return (start, offset, count) -> {
+            for (int index = 0; index < count; index++) {
+                copier.copyValue(start + index, offset + index);
+            }
+        };
+    }
+
+    /** Fields match by name, except that the key and the value of a map, whose entries are not nullable, may have any. */
+    private RunCopier createStructCopier() {
+        List<VectorAppender> fields = new ArrayList<>();
+        for (FieldVector field : source.getChildrenFromFields()) {
+            int index = target.getField().isNullable()
+                    ? Iterables.indexOf(
+                            type.getChildren(), child -> child.name().equals(field.getName()))
+                    : fields.size();
+            fields.add(new VectorAppender(
+                    field, target.getChildrenFromFields().get(index), type.getChildType(index), dictionaries));
+        }
+        return (start, offset, count) -> {
+            ((StructVector) target).setIndexDefined(offset + count - 1);
+            setValidityBits(offset, offset + count);
+            fields.forEach(field -> field.appendRange(start, offset, count));
+        };
+    }
+
+    private RunCopier createListCopier() {
+        VectorAppender elements = new VectorAppender(
+                source.getChildrenFromFields().get(0),
+                target.getChildrenFromFields().get(0),
+                type.getChildType(0),
+                dictionaries);
+        return copyEach((from, to) -> {
+            int start = getElementOffset(source, from);
+            int count = source instanceof ListViewVector view
+                    ? view.getSizeBuffer().getInt(4L * from)
+                    : getElementOffset(source, from + 1) - start;
+            if (type.getKind() == Kind.ARRAY && count != type.getArraySize()) {
+                throw new InexactValueException(new Column("value", type), String.valueOf(source.getObject(from)));
+            }
+            elements.appendRange(start, addList(target, to, count), count);
+        });
+    }
+
+    /** Returns where the value at {@code index} starts in the bytes of a string vector or in the children of a nested one. */
+    static int getElementOffset(FieldVector vector, int index) {
+        if (vector instanceof StructVector) {
+            return index;
+        }
+        if (vector instanceof FixedSizeListVector array) {
+            return index * array.getListSize();
+        }
+        return vector instanceof LargeListVector
+                ? Math.toIntExact(vector.getOffsetBuffer().getLong(8L * index))
+                : vector.getOffsetBuffer().getInt(4L * index);
+    }
+
+    /** Returns the index of the new list's first element. */
+    private static int addList(FieldVector vector, int index, int elementCount) {
+        if (vector instanceof FixedSizeListVector array) {
+            return array.startNewValue(index);
+        }
+        int start = ((ListVector) vector).startNewValue(index);
+        ((ListVector) vector).endValue(index, elementCount);
+        return start;
+    }
+
+    /** Writes a value in the form that {@link ValueParser} returns. */
+    private static void writeValue(FieldVector vector, int index, @Nullable Object value) {
+        if (value instanceof byte[] bytes) {
+            if (vector instanceof BaseVariableWidthVector strings) {
+                strings.setSafe(index, bytes);
+            } else if (vector instanceof BitVector bits) {
+                bits.setSafe(index, bytes[0]);
+            } else {
+                ((BaseFixedWidthVector) vector).setIndexDefined(index);
+                vector.getDataBuffer().setBytes((long) index * bytes.length, bytes);
+            }
+        } else if (value instanceof List<?> fields && vector instanceof StructVector struct) {
+            struct.setIndexDefined(index);
+            for (int field = 0; field < fields.size(); field++) {
+                writeValue((FieldVector) struct.getChildByOrdinal(field), index, fields.get(field));
+            }
+        } else if (value instanceof List<?> elements) {
+            FieldVector child = vector.getChildrenFromFields().get(0);
+            int offset = addList(vector, index, elements.size());
+            for (Object element : elements) {
+                writeValue(child, offset++, element);
+            }
+        }
+    }
+
+    private void copyFixedWidthValues(int start, int offset, int count) {
+        BaseFixedWidthVector values = (BaseFixedWidthVector) target;
+        // This also grows the vector.
+        values.setIndexDefined(offset + count - 1);
+        long width = values.getTypeWidth();
+        values.getDataBuffer().setBytes(offset * width, source.getDataBuffer(), start * width, count * width);
+        setValidityBits(offset, offset + count);
+    }
+
+    private void copyStrings(int start, int offset, int count) {
+        BaseVariableWidthVector strings = (BaseVariableWidthVector) target;
+        strings.setIndexDefined(offset + count - 1);
+        strings.fillEmpties(offset);
+        int sourceOffset = getElementOffset(source, start);
+        int targetOffset = getElementOffset(target, offset);
+        long length = (long) getElementOffset(source, start + count) - sourceOffset;
+        Objects.checkFromIndexSize(sourceOffset, length, source.getDataBuffer().capacity());
+        if (strings.getByteCapacity() < targetOffset + length) {
+            strings.reallocDataBuffer(Math.min(Integer.MAX_VALUE, 2 * (targetOffset + length)));
+        }
+        target.getDataBuffer().setBytes(targetOffset, source.getDataBuffer(), sourceOffset, length);
+        int[] offsets = new int[count];
+        viewOffsets(source, start + 1, count).get(offsets);
+        for (int index = 0; index < count; index++) {
+            offsets[index] += targetOffset - sourceOffset;
+        }
+        viewOffsets(target, offset + 1, count).put(offsets);
+        strings.setLastSet(offset + count - 1);
+        setValidityBits(offset, offset + count);
+    }
+
+    private void setValidityBits(int start, int end) {
+        ArrowBuf bitmap = target.getValidityBuffer();
+        int index = start;
+        while (index < end) {
+            int byteCount = index % 8 == 0 ? (end - index) / 8 : 0;
+            if (byteCount > 0) {
+                bitmap.setOne(index / 8L, (long) byteCount);
+                index += 8 * byteCount;
+            } else {
+                BitVectorHelper.setBit(bitmap, index++);
+            }
+        }
+    }
+
+    private static IntBuffer viewOffsets(FieldVector vector, int start, int count) {
+        return vector.getOffsetBuffer()
+                .nioBuffer(4L * start, 4 * count)
+                .order(ByteOrder.nativeOrder())
+                .asIntBuffer();
+    }
+}
