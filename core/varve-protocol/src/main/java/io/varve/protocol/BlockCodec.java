@@ -2,17 +2,22 @@ package io.varve.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.NewBlock;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +29,7 @@ public final class BlockCodec {
     public static final int HASH_BYTES = 16;
 
     private static final int COMPRESSION_LEVEL = 1;
+    private static final int VERIFY_BUFFER_BYTES = 64 << 10;
 
     // A pool bounds native memory, which thread-local contexts in short-lived threads would not. A thread always uses
     // the same slot, because a context whose tables are in another core's cache is much slower.
@@ -76,6 +82,25 @@ public final class BlockCodec {
         byte[] content = new byte[size];
         decompressFrame(subject, frame, size, contentHash, content);
         return content;
+    }
+
+    /** Like {@link #decompressContent}, but keeps only a small part of the content in memory. */
+    public static void verifyContent(String subject, ByteString frame, int size, ByteString contentHash) {
+        HashStream128 hash = Hashing.xxh3_128().hashStream();
+        byte[] buffer = new byte[Math.min(size, VERIFY_BUFFER_BYTES) + 1];
+        long actualSize = 0;
+        try (InputStream content = new ZstdInputStreamNoFinalizer(frame.newInput(), RecyclingBufferPool.INSTANCE)) {
+            for (int count = content.read(buffer); count >= 0 && actualSize <= size; count = content.read(buffer)) {
+                hash.putBytes(buffer, 0, count);
+                actualSize += count;
+            }
+        } catch (IOException e) {
+            throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
+        }
+        checkArgument(
+                actualSize == size && encodeHash(hash.get()).equals(contentHash),
+                "%s does not match its content hash and size",
+                subject);
     }
 
     private static void decompressFrame(

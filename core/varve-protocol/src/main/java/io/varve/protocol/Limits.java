@@ -2,7 +2,9 @@ package io.varve.protocol;
 
 /** The limits that clients check before sending and nodes check again. */
 public final class Limits {
-    public static final int MAX_STORED_BLOCK_BYTES = 4 << 20;
+    /** Holds the zstd frame of any 4 MiB of content. */
+    public static final int MAX_STORED_BLOCK_BYTES = (4 << 20) + (16 << 10);
+
     public static final int MAX_UNCOMPRESSED_BLOCK_BYTES = 64 << 20;
     public static final int MAX_BLOCK_METADATA_BYTES = 16 << 10;
     public static final int MAX_TABLE_METADATA_BYTES = 256 << 10;
@@ -19,6 +21,11 @@ public final class Limits {
 
     public static final int MAX_MESSAGE_BYTES = 4096;
     public static final int MAX_REQUEST_BYTES = 64 << 20;
+
+    /** Counts the content of all blocks that a request carries. */
+    public static final int MAX_UNCOMPRESSED_REQUEST_BYTES = 1 << 30;
+
+    public static final int DEFAULT_TIMEOUT_MILLIS = 60_000;
     public static final int MAX_TAGS_PER_DATABASE = 10_000;
     public static final int MAX_WATCH_WAIT_MILLIS = 20_000;
     public static final int MAX_CONTINUATION_BYTES = 1024;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import com.google.protobuf.CodedOutputStream;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.JobSummary;
@@ -71,7 +72,11 @@ public final class RequestValidator {
         TransactionValidator.validateRequest(request);
         validateChanges(Requests.getChanges(request), request.getInternal().getUploadsCount() > 0);
         if (!request.hasInternal()) {
-            checkLimit("Request size in bytes", request.getSerializedSize(), Limits.MAX_REQUEST_BYTES);
+            // The timeout differs between attempts, so validity must not depend on it.
+            int timeoutBytes = request.getTimeoutMs() == 0
+                    ? 0
+                    : CodedOutputStream.computeUInt32Size(Request.TIMEOUT_MS_FIELD_NUMBER, request.getTimeoutMs());
+            checkLimit("Request size in bytes", request.getSerializedSize() - timeoutBytes, Limits.MAX_REQUEST_BYTES);
         }
     }
 
@@ -144,15 +149,24 @@ public final class RequestValidator {
         checkLimit("Table count", changes.size(), Limits.MAX_TABLES_PER_COMMIT);
         Set<String> tables = new HashSet<>();
         int blockCount = 0;
+        long contentBytes = 0;
         for (TableChange change : changes) {
             validateChange(change);
             checkArgument(tables.add(change.getTable()), "Table '%s' has more than one change", change.getTable());
-            change.getAddedBlocksList().forEach(block -> validateBlock(block, isUploaded));
+            for (NewBlock block : change.getAddedBlocksList()) {
+                validateBlock(block, isUploaded);
+                contentBytes += getContentSize(block);
+            }
             checkLimit("Staged block count", change.getStagedBlockCount(), Limits.MAX_BLOCKS_PER_COMMIT);
             blockCount +=
                     change.getStagedBlockCount() + change.getAddedBlocksCount() + change.getRemovedBlockIdsCount();
         }
         checkLimit("Block count", blockCount, Limits.MAX_BLOCKS_PER_COMMIT);
+        checkArgument(
+                contentBytes <= Limits.MAX_UNCOMPRESSED_REQUEST_BYTES,
+                "Uncompressed size in bytes of all blocks is %s; the limit is %s",
+                contentBytes,
+                Limits.MAX_UNCOMPRESSED_REQUEST_BYTES);
     }
 
     private static void validateChange(TableChange change) {
@@ -182,9 +196,7 @@ public final class RequestValidator {
 
     private static void validateBlock(NewBlock block, boolean isUploaded) {
         checkLimit("Block metadata size in bytes", block.getMetadata().size(), Limits.MAX_BLOCK_METADATA_BYTES);
-        int uncompressedSize =
-                block.hasUncompressedData() ? block.getUncompressedData().size() : block.getUncompressedSize();
-        checkLimit("Uncompressed block size in bytes", uncompressedSize, Limits.MAX_UNCOMPRESSED_BLOCK_BYTES);
+        checkLimit("Uncompressed block size in bytes", getContentSize(block), Limits.MAX_UNCOMPRESSED_BLOCK_BYTES);
         if (block.hasUncompressedData()) {
             checkArgument(block.getData().isEmpty(), "Block has both data and uncompressed_data");
             return;
@@ -196,6 +208,10 @@ public final class RequestValidator {
                 "content_hash has %s bytes; expected %s",
                 block.getContentHash().size(),
                 BlockCodec.HASH_BYTES);
+    }
+
+    private static int getContentSize(NewBlock block) {
+        return block.hasUncompressedData() ? block.getUncompressedData().size() : block.getUncompressedSize();
     }
 
     static void checkLimit(String subject, int unsignedValue, int limit) {

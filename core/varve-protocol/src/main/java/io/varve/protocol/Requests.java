@@ -3,6 +3,7 @@ package io.varve.protocol;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.primitives.Longs;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.NewBlock;
@@ -57,6 +58,28 @@ public final class Requests {
     /** Returns whether {@code request} must be admitted under overload, because it keeps a lease or ends other work. */
     public static boolean hasReservedCapacity(Request request) {
         return request.hasResolve() || request.hasRenewTransaction() || request.hasAbortTransaction();
+    }
+
+    /** Returns whether delay may shed {@code request}. Shedding uploaded blocks would waste most of a commit's cost. */
+    public static boolean isSheddable(Request request) {
+        return switch (getKind(request)) {
+            case MUTATION ->
+                !hasReservedCapacity(request) && request.getInternal().getUploadsCount() == 0;
+            case READ -> true;
+            case LEADER_READ, NODE -> false;
+        };
+    }
+
+    /** Returns how long the caller waits for the response. */
+    public static long getTimeoutNanos(Request request) {
+        int timeoutMillis = request.getTimeoutMs();
+        return TimeUnit.MILLISECONDS.toNanos(
+                timeoutMillis == 0 ? Limits.DEFAULT_TIMEOUT_MILLIS : Integer.toUnsignedLong(timeoutMillis));
+    }
+
+    /** Returns the {@code timeout_ms} for {@code timeoutNanos}. It is never zero, which would select the default. */
+    public static int encodeTimeout(long timeoutNanos) {
+        return (int) Longs.constrainToRange(TimeUnit.NANOSECONDS.toMillis(timeoutNanos), 1, Integer.MAX_VALUE);
     }
 
     /**

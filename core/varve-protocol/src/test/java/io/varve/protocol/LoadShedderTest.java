@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.protocol.v1.AbortTransaction;
 import io.varve.protocol.v1.Commit;
-import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.RenewTransaction;
@@ -17,59 +16,50 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
-    private static final Request COMMIT =
-            Request.newBuilder().setCommit(Commit.getDefaultInstance()).build();
-    private static final Request READ = Request.newBuilder()
-            .setGetSnapshot(GetSnapshot.getDefaultInstance())
-            .build();
     private static final int QUEUE_SIZE = 100;
 
-    private final LoadShedder shedder = new LoadShedder("The queue", LoadShedder.LOCAL_TARGET_NANOS);
+    private final LoadShedder shedder = new LoadShedder();
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowMillis;
 
     @Test
-    void refusesNothingAfterLongPauseOrBriefDelay() {
+    void shedsNothingAfterLongPauseOrBriefDelay() {
         // Every entry was queued during a pause of 5 s, and draining them takes 2 s.
         for (nowMillis = 5000; nowMillis < 7000; nowMillis++) {
             shedder.recordDelay((nowMillis - 5000) * 1_000_000, QUEUE_SIZE, nowMillis * 1_000_000);
         }
-        assertThat(countRefusalsPerThousand(COMMIT, QUEUE_SIZE)).isZero();
+        assertThat(countShedPerThousand(QUEUE_SIZE)).isZero();
 
         recordDelays(1, 10);
         recordDelays(300, 900);
-        assertThat(countRefusalsPerThousand(COMMIT, QUEUE_SIZE)).isZero();
+        assertThat(countShedPerThousand(QUEUE_SIZE)).isZero();
     }
 
     @Test
-    void refusesInProportionToCurrentQueueUntilOverloadEnds() {
+    void shedsInProportionToCurrentQueueUntilOverloadEnds() {
         recordDelays(150, 1100);
-        assertThat(countRefusalsPerThousand(COMMIT, QUEUE_SIZE / 3)).isZero();
-        assertThat(countRefusalsPerThousand(COMMIT, QUEUE_SIZE)).isBetween(450L, 550L);
-        assertThat(countRefusalsPerThousand(COMMIT, 2 * QUEUE_SIZE)).isEqualTo(1000);
+        assertThat(countShedPerThousand(QUEUE_SIZE / 3)).isZero();
+        assertThat(countShedPerThousand(QUEUE_SIZE)).isBetween(450L, 550L);
+        assertThat(countShedPerThousand(2 * QUEUE_SIZE)).isEqualTo(1000);
 
         recordDelays(10, 1000);
-        assertThat(countRefusalsPerThousand(COMMIT, 30 * QUEUE_SIZE)).isEqualTo(1000);
+        assertThat(countShedPerThousand(30 * QUEUE_SIZE)).isEqualTo(1000);
         recordDelays(10, 5000);
-        assertThat(countRefusalsPerThousand(COMMIT, 30 * QUEUE_SIZE)).isZero();
+        assertThat(countShedPerThousand(30 * QUEUE_SIZE)).isZero();
     }
 
     @Test
-    void refusesReadsLastAndNeverReservedRequestsProbesOrCompletedUploads() {
-        recordDelays(250, 1100);
-        assertThat(countRefusalsPerThousand(READ, QUEUE_SIZE)).isZero();
-        assertThat(countRefusalsPerThousand(READ, 10 * QUEUE_SIZE)).isEqualTo(1000);
+    void neverShedsReservedRequestsProbesOrCompletedUploads() {
         assertThat(List.of(
                         Request.newBuilder().setRenewTransaction(RenewTransaction.getDefaultInstance()),
                         Request.newBuilder().setAbortTransaction(AbortTransaction.getDefaultInstance()),
                         Request.newBuilder().setResolve(Resolve.getDefaultInstance()),
                         Request.newBuilder().setPeer(PeerRequest.getDefaultInstance()),
-                        READ.toBuilder().setInternal(InternalContext.getDefaultInstance()),
-                        COMMIT.toBuilder()
+                        Request.newBuilder()
+                                .setCommit(Commit.getDefaultInstance())
                                 .setInternal(
                                         InternalContext.newBuilder().addUploads(UploadedObject.getDefaultInstance()))))
-                .allSatisfy(request -> assertThat(countRefusalsPerThousand(request.build(), 100 * QUEUE_SIZE))
-                        .isZero());
+                .noneMatch(request -> Requests.isSheddable(request.build()));
     }
 
     private void recordDelays(long delayMillis, long durationMillis) {
@@ -78,9 +68,9 @@ class LoadShedderTest {
         }
     }
 
-    private long countRefusalsPerThousand(Request request, int queueSize) {
+    private long countShedPerThousand(int queueSize) {
         return IntStream.range(0, 1000)
-                .filter(ignored -> shedder.findRefusal(request, queueSize, () -> random) != null)
+                .filter(ignored -> shedder.shouldShed(queueSize, () -> random))
                 .count();
     }
 }

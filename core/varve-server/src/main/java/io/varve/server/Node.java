@@ -2,6 +2,7 @@ package io.varve.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.engine.flow.FlowControl;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.shard.Shard;
@@ -28,13 +29,12 @@ import io.varve.storage.StoreProbe;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A cluster member. It starts no thread and opens no socket, so it also runs in a deterministic simulation. */
 public final class Node implements RequestHandler, MonitoredNode {
     private static final int MAX_STARTUP_ATTEMPT_COUNT = 10;
-    private static final long MAX_MEMORY_TABLE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     private static final long IDLE_POLL_MILLIS = 10;
     private static final long IDLE_TIMEOUT_MILLIS = 1000;
 
@@ -47,7 +47,7 @@ public final class Node implements RequestHandler, MonitoredNode {
     private final String storeUri;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
-    private Node(NodeRuntime runtime, NodeOptions options, ClusterIdentity identity) {
+    private Node(NodeRuntime runtime, NodeOptions options, FlowControl flowControl, ClusterIdentity identity) {
         shardCount = identity.shardCount();
         storeUri = options.storeUri();
         int requestedCount = options.shardCount().orElse(shardCount);
@@ -66,8 +66,7 @@ public final class Node implements RequestHandler, MonitoredNode {
                 options.engineOptions(),
                 id,
                 runtime.address(),
-                new AtomicLong(options.pendingRequestBytes()),
-                new AtomicLong(MAX_MEMORY_TABLE_BYTES));
+                flowControl.memoryPool());
         NodeDescriptor self = NodeDescriptor.newBuilder()
                 .setId(id)
                 .setAddress(runtime.address())
@@ -81,7 +80,7 @@ public final class Node implements RequestHandler, MonitoredNode {
                 context,
                 runtime.dataTransport(),
                 options.blockCacheBytes(),
-                options.pendingRequestBytes());
+                flowControl.workerQueue());
     }
 
     /**
@@ -89,6 +88,11 @@ public final class Node implements RequestHandler, MonitoredNode {
      * reachable at its address and then calls {@link #joinCluster}.
      */
     public static CompletableFuture<Node> open(NodeRuntime runtime, NodeOptions options) {
+        return open(runtime, options, new FlowControl(runtime.environment(), options.getMemoryPoolBytes()));
+    }
+
+    /** Like {@link #open(NodeRuntime, NodeOptions)}, for a node that shares {@code flowControl} with its listeners. */
+    static CompletableFuture<Node> open(NodeRuntime runtime, NodeOptions options, FlowControl flowControl) {
         Supplier<CompletableFuture<Void>> probeStore = () -> StoreProbe.verifyConditions(
                 runtime.store(), "probe/", runtime.environment().getRandom());
         Supplier<CompletableFuture<ClusterIdentity>> readIdentity = () -> ClusterIdentity.readOrCreate(
@@ -96,7 +100,7 @@ public final class Node implements RequestHandler, MonitoredNode {
         return Startup.retryStep(runtime.controlLoop(), probeStore, MAX_STARTUP_ATTEMPT_COUNT)
                 .thenCompose(
                         ignored -> Startup.retryStep(runtime.controlLoop(), readIdentity, MAX_STARTUP_ATTEMPT_COUNT))
-                .thenApply(identity -> new Node(runtime, options, identity));
+                .thenApply(identity -> new Node(runtime, options, flowControl, identity));
     }
 
     /** Announces this node. The future completes when it knows the other members and starts to claim shards. */

@@ -2,6 +2,7 @@ package io.varve.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.LongMath;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.shard.EngineOptions;
 import java.time.Duration;
@@ -11,9 +12,7 @@ import java.util.OptionalInt;
  * The settings of a node.
  *
  * @param shardCount the shard count that the store must have. If empty, any count is accepted
- * @param pendingRequestBytes the memory limit of each of three stages: requests that are being uploaded, held or
- *     forwarded, or that read a block; requests that the node's shards have queued or admitted; and responses that
- *     clients have not read. They are separate so that a full stage cannot stop the next one
+ * @param pendingRequestBytes a quarter of the memory pool, which holds requests, unread responses and memory tables
  * @param failureTimeout how long a leader may leave a probe unanswered before its standby takes over
  * @param storeUri the URI that the cluster status reports, or an empty string
  */
@@ -44,13 +43,17 @@ public record NodeOptions(
                 failureTimeout.toMillis());
     }
 
+    public long getMemoryPoolBytes() {
+        return LongMath.saturatedMultiply(4, pendingRequestBytes);
+    }
+
     public static Builder builder() {
         return new Builder();
     }
 
     /**
-     * Builds options. Each memory limit defaults to an eighth of the maximum heap size. The two caches, the three
-     * stages of a request and the memory tables then add up to three quarters of it.
+     * Builds options. Each memory limit defaults to an eighth of the maximum heap size. The two caches and the memory
+     * pool then add up to three quarters of it.
      */
     public static final class Builder {
         private OptionalInt shardCount = OptionalInt.empty();

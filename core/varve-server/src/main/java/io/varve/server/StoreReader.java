@@ -2,6 +2,7 @@ package io.varve.server;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.shard.Shard;
@@ -55,7 +56,8 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
         shards = IntStream.range(0, identity.shardCount())
                 .mapToObj(shard -> new Shard(context, shard, NO_LISTENER))
                 .toList();
-        blockReader = new BlockReader(new BlockStore(store), options.blockCacheBytes(), options.pendingRequestBytes());
+        blockReader = new BlockReader(
+                new BlockStore(store), options.blockCacheBytes(), new MemoryPool(options.getMemoryPoolBytes()));
     }
 
     /** Opens a reader, or throws {@link IllegalArgumentException} if no node has initialized {@code store}. */
@@ -105,7 +107,7 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                     "Operation " + request.getOperationCase() + " requires a node; a store reader is read-only");
         }
         Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
-        return blockReader.resolveRead(shard, read.get(), read);
+        return blockReader.resolveRead(shard, request.getDatabase(), read.get(), read);
     }
 
     private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {

@@ -40,24 +40,16 @@ public final class BlockStore {
 
     /**
      * Uploads the blocks of {@code request} under new keys, and returns the request that registers them. Until a leader
-     * does so, the objects mean nothing.
+     * does so, the objects mean nothing. The calling thread copies the blocks, so it must not be an event loop.
      */
     public CompletableFuture<Request> uploadBlocks(int shard, long generation, Request request) {
-        // The caller can be a shard's event loop, which copying 100,000 block descriptors would hold up.
-        return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(
-                        body -> startUploads(shard, generation, body),
-                        store.getEnvironment().getBackgroundExecutor());
-    }
-
-    private CompletableFuture<Request> startUploads(int shard, long generation, Request request) {
         List<ByteString> blocks = new ArrayList<>();
         Request.Builder stripped = Requests.mapBlocks(request, block -> {
             blocks.add(block.getData());
             return block.toBuilder().clearData().build();
         });
         List<CompletableFuture<UploadedObject>> uploads = groupBlocks(blocks).stream()
-                .map(group -> uploadObject(shard, generation, group, Priority.FOREGROUND))
+                .map(group -> writeObject(shard, generation, group, Priority.FOREGROUND))
                 .toList();
         return Futures.collectResults(uploads)
                 .thenApply(objects -> stripped.setInternal(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.flow.Job;
 import io.varve.protocol.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class IndexRead<T> implements IndexView {
     private final PinnedExtents extents;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private boolean isRunning;
+    private @Nullable Job job;
 
     /** The reads of this attempt. The first attempt, which is usually the only one, records none. */
     private @Nullable List<Runnable> attemptReads;
@@ -52,7 +54,7 @@ final class IndexRead<T> implements IndexView {
                 return;
             }
         } catch (RuntimeException | Error e) {
-            if (!extents.hasStartedLoads()) {
+            if (!extents.hasStartedLoads() && (job == null || job.isRunning())) {
                 result.completeExceptionally(e);
                 return;
             }
@@ -61,6 +63,8 @@ final class IndexRead<T> implements IndexView {
         extents.awaitLoads().whenComplete((ignored, error) -> {
             if (error != null) {
                 result.completeExceptionally(Futures.unwrapCause(error));
+            } else if (job != null) {
+                job.execute(this::runAttempt);
             } else if (!result.isDone()) {
                 runAttempt();
             }
@@ -87,6 +91,14 @@ final class IndexRead<T> implements IndexView {
             return reader.apply(this);
         } finally {
             isRunning = false;
+        }
+    }
+
+    @Override
+    public void runInTurnOf(Job turnJob) {
+        job = turnJob;
+        if (!turnJob.isRunning()) {
+            throw new CacheMissException();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.varve.engine.index;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.flow.Job;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * Cursor#next}, may abort the reader with an unchecked exception so that it runs again after a store read.
  */
 public interface IndexView {
+    /**
+     * Makes this and every later attempt of the reader a turn of {@code job}, so that it is charged to the job's owner and
+     * ends with the job's deadline. Outside such a turn, it aborts the attempt.
+     */
+    void runInTurnOf(Job job);
+
     /** Returns the value of {@code key}, or null. The value shares a larger buffer, so copy it to retain it long. */
     @Nullable
     ByteString get(Family family, byte[] key);

@@ -105,6 +105,7 @@ public final class RequestDigests {
                     .clearRequestId()
                     .clearLogPosition()
                     .clearInternal()
+                    .clearTimeoutMs()
                     .clearJob()
                     .build()
                     .toByteArray());

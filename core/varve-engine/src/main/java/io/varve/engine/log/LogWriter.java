@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.varve.engine.flow.WriteWindow;
 import io.varve.engine.store.Priority;
-import io.varve.engine.store.WriteBacklog;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
@@ -35,9 +35,9 @@ public final class LogWriter {
     /** For this long after most store requests have failed, only a full segment joins one that is in flight. */
     private static final long SERIAL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long MIN_BACKLOG_BYTES = 1 << 20;
+    private static final long MIN_WINDOW_BYTES = 1 << 20;
 
-    private final WriteBacklog backlog;
+    private final WriteWindow window;
     private final SegmentPacer pacer;
     private final ShardLog log;
     private final Environment environment;
@@ -46,14 +46,13 @@ public final class LogWriter {
     private PendingSegment open;
     private @Nullable Cancellable cutTimer;
     private @Nullable LeadershipLostException closeCause;
-    private long pendingBlockBytes;
 
     public LogWriter(ShardLog log, LogPosition start, WritePolicy policy, Listener listener) {
         this.log = log;
         this.environment = log.store().getEnvironment();
         this.pacer = new SegmentPacer(
                 policy, log.store().getHedgePolicy(), log.store().getCpuMonitor(), environment.nanoTime());
-        this.backlog = new WriteBacklog("The log of shard " + log.shard(), MIN_BACKLOG_BYTES, environment);
+        this.window = new WriteWindow(MIN_WINDOW_BYTES, environment);
         this.listener = listener;
         this.open = new PendingSegment(start);
     }
@@ -83,13 +82,8 @@ public final class LogWriter {
         return open.position.sequence() + (open.records.isEmpty() ? 0 : 1);
     }
 
-    /** Returns the size of the inline blocks that are not durable yet. */
-    public long getPendingBlockBytes() {
-        return pendingBlockBytes;
-    }
-
-    public WriteBacklog getBacklog() {
-        return backlog;
+    public WriteWindow getWindow() {
+        return window;
     }
 
     /** Returns when the oldest unconfirmed write started. */
@@ -104,7 +98,6 @@ public final class LogWriter {
         for (ByteString block : blocks) {
             open.blocks.add(block);
             open.blockBytes += block.size();
-            pendingBlockBytes += block.size();
         }
         scheduleCut();
     }
@@ -138,7 +131,7 @@ public final class LogWriter {
         open = new PendingSegment(pending.position.getNext(pacer.getKeyCount(environment.nanoTime())));
         pending.startNanos = environment.nanoTime();
         inFlight.add(pending);
-        backlog.addWrite(pending.getSize(), pending.durable);
+        window.addWrite(pending.getSize(), pending.durable);
         // Composing routes a failure to encode the segment to the listener too: a gap would stall the log forever.
         CompletableFuture.completedFuture(pending)
                 .thenCompose(this::writeSegment)
@@ -176,7 +169,7 @@ public final class LogWriter {
     private void advanceDurablePosition() {
         while (closeCause == null && !inFlight.isEmpty() && inFlight.element().confirmed != null) {
             PendingSegment pending = inFlight.remove();
-            pendingBlockBytes -= pending.blockBytes;
+
             listener.onDurable(requireNonNull(pending.confirmed));
             pending.durable.complete(null);
         }

@@ -1,8 +1,9 @@
 package io.varve.engine.shard;
 
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexWriter;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Measures how far a leader's checkpoints and merges are behind its commits. Confined to the event loop. */
 final class IndexPressure {
@@ -17,15 +18,14 @@ final class IndexPressure {
 
     private final Index index;
     private final IndexWriter indexWriter;
-    private final AtomicLong freeNodeBytes;
+    private final MemoryPool memoryPool;
     private long chargedBytes;
     private boolean isClosed;
 
-    /** {@code freeNodeBytes} is the heap that all leaders of the node may still use for memory tables. */
-    IndexPressure(Index index, IndexWriter indexWriter, AtomicLong freeNodeBytes) {
+    IndexPressure(Index index, IndexWriter indexWriter, MemoryPool memoryPool) {
         this.index = index;
         this.indexWriter = indexWriter;
-        this.freeNodeBytes = freeNodeBytes;
+        this.memoryPool = memoryPool;
     }
 
     /** Returns the larger backlog as a fraction of its limit. From 1 on, the shard must add no more to it. */
@@ -42,7 +42,8 @@ final class IndexPressure {
         if (chargedBytes < byteCount || chargedBytes > reservationBytes) {
             chargeBytes(reservationBytes);
         }
-        return (double) byteCount / Math.max(1, Math.min(MAX_MEMORY_TABLE_BYTES, freeNodeBytes.get()));
+        return (double) byteCount
+                / Math.max(1, Math.min(MAX_MEMORY_TABLE_BYTES, memoryPool.getFreeBytes(Stage.MEMORY_TABLES)));
     }
 
     void close() {
@@ -51,7 +52,7 @@ final class IndexPressure {
     }
 
     private void chargeBytes(long byteCount) {
-        freeNodeBytes.addAndGet(chargedBytes - byteCount);
+        memoryPool.addBytes(Stage.MEMORY_TABLES, byteCount - chargedBytes);
         chargedBytes = byteCount;
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.log.Root;
 import io.varve.engine.reclaim.UploadGenerations;
@@ -18,86 +19,73 @@ import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Serves requests during one epoch: admit, decide, append, and reply when durable. Confined to the event loop. */
+/** Serves requests during one epoch: decide, append, and reply when durable. Confined to the event loop. */
 final class Leader {
-    /** A database that causes a backlog of the index is refused from this fraction of its limit, before the others. */
+    /** A database that causes a backlog of the index waits from this fraction of its limit, before the others. */
     private static final double MAX_DOMINANT_BACKLOG = 0.75;
 
-    private static final long MAX_PENDING_INLINE_BYTES = 48 << 20;
+    private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Epoch epoch;
     private final Maintenance maintenance;
     private final Watchers watchers;
     private final UploadGenerations uploadGenerations;
     private final CommitStepper commitStepper;
-    private final Admission admission;
-    private final FairShare fairShare;
+    private final LogShare logShare;
+    private final EventLoop eventLoop;
     private final int inlineCommitBytes;
 
     Leader(Epoch epoch, Root root, ShardContext context) {
         EngineOptions options = context.options();
-        EventLoop eventLoop = epoch.getLog().store().getEventLoop();
-        this.admission = new Admission(context.freeRequestBytes());
-        this.fairShare = new FairShare(epoch.getEnvironment(), eventLoop);
+        this.eventLoop = epoch.getLog().store().getEventLoop();
+        this.logShare = new LogShare(epoch.getEnvironment());
         this.epoch = epoch;
         this.watchers = new Watchers(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
-        this.commitStepper = new CommitStepper(eventLoop, this::scheduleMutation, this::exceedsBacklog);
+        this.commitStepper = new CommitStepper(eventLoop);
         this.maintenance = new Maintenance(epoch, root, context, uploadGenerations);
         this.inlineCommitBytes = options.inlineCommitBytes();
     }
 
-    /** Answers {@code request} by completing {@code reply}. */
-    void executeRequest(Request request, CompletableFuture<Response> reply) {
+    /** Returns what the next turn of {@code job} must wait for: a large commit, the log or the index. */
+    @Nullable
+    CompletableFuture<?> findBlocker(LeaderJob job) {
+        if (!needsCredit(job) || epoch.hasEnded()) {
+            return null;
+        }
+        CompletableFuture<?> blocker = commitStepper.findBlocker(job);
+        if (blocker == null) {
+            blocker = epoch.getWriter().getWindow().findBlocker();
+        }
+        // A new mutation is shed after a bounded wait for the index, so that its caller gets a definite answer.
+        if (blocker == null
+                && exceedsBacklog(job.request)
+                && (job.isStarted()
+                        || epoch.getEnvironment().nanoTime() - job.getArrivalNanos() < AdmissionQueue.MAX_WAIT_NANOS)) {
+            return CompletableFuture.runAsync(() -> {}, task -> eventLoop.schedule(BACKLOG_POLL_NANOS, task));
+        }
+        return blocker;
+    }
+
+    /** Runs the first turn of {@code job}. */
+    void executeRequest(LeaderJob job) {
+        Request request = job.request;
         if (Requests.getWaitNanos(request) > 0) {
-            watchers.holdRequest(request, reply, this::executeRequest);
-            return;
+            watchers.awaitChange(request).whenCompleteAsync((ignored, error) -> answerRequest(job), job);
+        } else if (needsCredit(job) && exceedsBacklog(request)) {
+            job.reply.complete(Failures.newOverloadResponse(
+                    "The checkpoints or merges of shard " + epoch.getLog().shard() + " are behind its commits"));
+        } else if (job.isMutation && requiresUpload(job)) {
+            job.reply.complete(Failures.newResponse(
+                    FailureCode.UPLOAD_REQUIRED,
+                    Requests.countBlockBytes(request) + " block bytes exceed the inline budget"));
+        } else {
+            answerRequest(job);
         }
-        Response refusal = startOrRefuse(request, reply);
-        if (refusal != null) {
-            reply.complete(refusal);
-        }
-    }
-
-    /** Returns a refusal, or null after starting {@code request}. A refused request must never start (R11). */
-    private @Nullable Response startOrRefuse(Request request, CompletableFuture<Response> reply) {
-        boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
-        long blockBytes = Requests.countBlockBytes(request);
-        Response refusal = isMutation ? epoch.getWriter().getBacklog().findRefusal(request) : null;
-        if (refusal != null) {
-            return refusal;
-        }
-        if (!Requests.fitsInline(request, inlineCommitBytes)
-                || (blockBytes > 0 && epoch.getWriter().getPendingBlockBytes() > MAX_PENDING_INLINE_BYTES)
-                || !fairShare.tryInline(request.getDatabase(), blockBytes)) {
-            return Failures.newResponse(
-                    FailureCode.UPLOAD_REQUIRED, blockBytes + " block bytes exceed the inline budget");
-        }
-        boolean isBacklogged = isMutation && !Requests.hasReservedCapacity(request) && exceedsBacklog(request);
-        Admission.Reservation reservation = isBacklogged ? null : admission.tryAcquire(request);
-        if (reservation == null) {
-            return Failures.newOverloadResponse("Shard " + epoch.getLog().shard() + " is overloaded");
-        }
-        CompletableFuture<Response> result =
-                isMutation ? scheduleMutation(request) : epoch.readState(view -> evaluateRequest(view, request, false));
-        result.whenComplete((response, error) -> {
-            admission.release(reservation);
-            if (error == null) {
-                reply.complete(response);
-            } else {
-                reportError(error, reply);
-            }
-        });
-        return null;
-    }
-
-    /** Returns whether {@code request} belongs to a flood that must be refused. Any thread may call this. */
-    boolean exceedsFairShare(Request request, RequestQueue shardQueue) {
-        return fairShare.mustRefuse(request.getDatabase(), shardQueue)
-                && Requests.getKind(request) == Requests.Kind.MUTATION
-                && !Requests.hasReservedCapacity(request);
     }
 
     Epoch getEpoch() {
@@ -109,27 +97,45 @@ final class Leader {
         watchers.close();
     }
 
+    private static boolean needsCredit(LeaderJob job) {
+        return job.isMutation && !Requests.hasReservedCapacity(job.request);
+    }
+
+    private boolean requiresUpload(LeaderJob job) {
+        Request request = job.request;
+        long blockBytes = Requests.countBlockBytes(request);
+        return blockBytes > 0
+                && (!Requests.fitsInline(request, inlineCommitBytes)
+                        || !logShare.tryInline(request.getDatabase(), blockBytes, job.getArrivalNanos()));
+    }
+
     private boolean exceedsBacklog(Request request) {
         double backlog = maintenance.getPressure().measureBacklog();
-        return backlog >= 1 || (backlog >= MAX_DOMINANT_BACKLOG && fairShare.isDominant(request.getDatabase()));
+        return backlog >= 1 || (backlog >= MAX_DOMINANT_BACKLOG && logShare.isDominant(request.getDatabase()));
     }
 
-    private CompletableFuture<Response> scheduleMutation(Request request) {
-        if (Requests.hasReservedCapacity(request) || !fairShare.mustWait(request.getDatabase())) {
-            return evaluateMutation(request);
-        }
-        CompletableFuture<Request> ready = new CompletableFuture<>();
-        fairShare.enqueueMutation(request.getDatabase(), () -> ready.complete(request));
-        return ready.thenCompose(this::evaluateMutation);
+    private void answerRequest(LeaderJob job) {
+        readState(job).whenComplete((response, error) -> {
+            if (error == null) {
+                job.reply.complete(response);
+            } else {
+                reportError(error, job.reply);
+            }
+        });
     }
 
-    private CompletableFuture<Response> evaluateMutation(Request request) {
-        return epoch.readState(view -> evaluateRequest(view, request, true), commitStepper.findPreviousView(request));
+    private CompletableFuture<Response> readState(LeaderJob job) {
+        return epoch.readState(view -> evaluateRequest(view, job), job.previousStepView);
     }
 
-    private void applyDecision(Request request, Decision decision) {
+    private CompletableFuture<Response> continueLater(LeaderJob job, Executor executor) {
+        return CompletableFuture.completedFuture(job).thenComposeAsync(this::readState, executor);
+    }
+
+    private void applyDecision(LeaderJob job, Decision decision) {
         epoch.applyDecision(decision);
-        fairShare.recordLogBytes(request.getDatabase(), decision.getLogBytes());
+        job.chargeBytes(decision.getLogBytes());
+        logShare.recordLogBytes(job.request.getDatabase(), decision.getLogBytes());
     }
 
     private void reportError(Throwable error, CompletableFuture<Response> reply) {
@@ -143,38 +149,43 @@ final class Leader {
         }
     }
 
-    private CompletableFuture<Response> evaluateRequest(IndexView view, Request request, boolean isMutation) {
+    private CompletableFuture<Response> evaluateRequest(IndexView view, LeaderJob job) {
+        view.runInTurnOf(job);
+        Request request = job.request;
         try {
             if (request.hasGetLogPosition()) {
                 return CompletableFuture.completedFuture(describeLog(view, request.getGetLogPosition()));
             }
-            return isMutation ? decideMutation(view, request) : answerQuery(view, request);
+            return job.isMutation ? decideMutation(view, job) : answerQuery(view, job);
         } catch (FailureException e) {
             return releaseResponse(Operations.describeError(e), Long.MAX_VALUE, true);
         }
     }
 
-    private CompletableFuture<Response> decideMutation(IndexView view, Request request) {
-        if (commitStepper.mustWait(request)) {
-            return commitStepper.enqueueCommit(request);
-        }
+    private CompletableFuture<Response> decideMutation(IndexView view, LeaderJob job) {
+        Request request = job.request;
         Decision decision = epoch.newDecision(view);
         Response response;
         try {
             response = Operations.decideMutation(decision, request);
         } catch (IncompleteCommitException e) {
-            applyDecision(request, decision);
-            return commitStepper.scheduleNextStep(request, view);
+            applyDecision(job, decision);
+            return continueLater(job, commitStepper.recordStep(job, view));
         }
-        applyDecision(request, decision);
+        applyDecision(job, decision);
+        commitStepper.releaseDatabase(job);
         watchers.notifyWaiters(request.getDatabase());
         // A durable record proves leadership. An answer without one, such as a replay, needs the root read.
         return releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());
     }
 
-    private CompletableFuture<Response> answerQuery(IndexView view, Request request) {
-        Query query = new Query(view, epoch.getClock().getTimeMillis());
-        Response response = Operations.answerQuery(query, request);
+    private CompletableFuture<Response> answerQuery(IndexView view, LeaderJob job) {
+        Query query = new Query(view, epoch.getClock().getTimeMillis(), job.resumeKey);
+        Response response = Operations.answerQuery(query, job.request);
+        if (query.getNextKey() != null) {
+            job.resumeKey = query.getNextKey();
+            return continueLater(job, job);
+        }
         return releaseResponse(response, query.getRequiredPosition(), query.requiresLatest());
     }
 

@@ -36,7 +36,7 @@ final class Maintenance {
         this.epoch = epoch;
         this.indexWriter =
                 new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
-        this.pressure = new IndexPressure(epoch.getIndex(), indexWriter, context.freeMemoryTableBytes());
+        this.pressure = new IndexPressure(epoch.getIndex(), indexWriter, context.memoryPool());
         Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
         Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
         Duration retention = options.ledgerRetention();

@@ -1,21 +1,19 @@
 package io.varve.engine.shard;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.index.Index;
 import io.varve.engine.log.EpochId;
-import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.log.LogEntry;
 import io.varve.engine.log.LogPosition;
 import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.Takeover;
-import io.varve.engine.state.Query;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.Failures;
-import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
@@ -23,12 +21,10 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -44,28 +40,21 @@ import org.slf4j.LoggerFactory;
 public final class Shard {
     private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
     private static final ShardStatus NOT_LEADING = new ShardStatus(false, 0, 0, 0);
-    private static final Response FAIR_SHARE_REFUSAL =
-            Failures.newOverloadResponse("The database exceeds its share of its shard's log");
-    private static final long STORE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     /** Longer than the checkpoint interval of a quiet shard, so that a standby keeps its tail. */
     private static final long REPLICA_IDLE_NANOS = TimeUnit.SECONDS.toNanos(45);
 
-    private static final long MAX_WAITING_BYTES = 64 << 20;
-
     private final ShardContext context;
     private final ShardListener listener;
     private final EventLoop eventLoop;
-    private final RequestQueue requestQueue;
+    private final AdmissionQueue queue;
+    private final ShardRole role = new Role();
     private final ShardLog log;
     private final LogReplica replica;
 
-    /** The requests that arrived during a takeover. */
-    private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
-
-    private long waitingBytes;
     private volatile @Nullable Leader leader;
     private @Nullable CompletableFuture<Leadership> takeover;
     private @Nullable CompletableFuture<Void> drain;
@@ -76,18 +65,13 @@ public final class Shard {
         this.context = context;
         this.listener = listener;
         this.eventLoop = context.store().getEnvironment().newEventLoop();
-        this.requestQueue = new RequestQueue(context, shard, eventLoop, this::dispatchRequest);
+        this.queue = new AdmissionQueue(context.store().getEnvironment(), eventLoop, 1);
         this.log = new ShardLog(context.store().newChild(eventLoop), shard);
         this.replica = new LogReplica(log, context.indexCache());
     }
 
     /** Answers a validated request whose blocks are compressed, or reports {@code NOT_LEADER}. */
     public CompletableFuture<Response> executeAsLeader(Request request) {
-        Leader current = leader;
-        // A flood is refused here, because even its refusals would fill the event loop.
-        if (current != null && current.exceedsFairShare(request, requestQueue)) {
-            return CompletableFuture.completedFuture(FAIR_SHARE_REFUSAL);
-        }
         // Every keyed commit waits for this answer (R10). A position is published before the replies that need it.
         if (request.hasGetLogPosition() && !request.getGetLogPosition().getForUpload()) {
             ShardStatus status = getStatus();
@@ -97,46 +81,22 @@ public final class Shard {
                         .build());
             }
         }
-        return requestQueue.submitRequest(request);
+        return new LeaderJob(queue, role, request).submit();
     }
 
-    /** Returns a refusal if too many requests wait for the event loop. A caller asks before it works on a request. */
-    public @Nullable Response findOverloadRefusal(Request request) {
-        return requestQueue.findRefusal(request);
+    /** Returns the response that would now shed {@code request}, or null. A caller asks before costly work on a request. */
+    public @Nullable Response findShedResponse(Request request) {
+        return new LeaderJob(queue, role, request).findShedResponse();
     }
 
     /** Answers a validated read from the store alone. The answer includes every commit acknowledged before the call. */
     public CompletableFuture<Response> readFromStore(Request request) {
-        return callOnLoop(() -> replica.readLatest(view -> Operations.answerQuery(new Query(view), request)))
-                .exceptionally(Operations::describeError)
-                .thenCompose(response -> delayIfUnchanged(request, response));
+        return new ReplicaJob(queue, role, request, eventLoop, /* trustsStandby= */ false).submit();
     }
 
     /** Like {@link #readFromStore}, but a current standby answers for a given version at once, as a leader does. */
     public CompletableFuture<Response> readAsStandby(Request request) {
-        return callOnLoop(() -> replica.isStreaming()
-                        ? replica.readState(view -> {
-                            Query query = new Query(view);
-                            return Optional.of(Operations.answerQuery(query, request))
-                                    .filter(response -> !query.requiresLatest() && !response.hasFailure());
-                        })
-                        : CompletableFuture.completedFuture(Optional.<Response>empty()))
-                .exceptionally(error -> Futures.unwrapCause(error) instanceof LeadershipLostException
-                        ? Optional.of(Operations.describeError(error))
-                        : Optional.empty())
-                .thenCompose(response ->
-                        response.map(CompletableFuture::completedFuture).orElseGet(() -> readFromStore(request)));
-    }
-
-    /** Without a leader a watcher polls the store, at a rate that this bounds. */
-    private CompletableFuture<Response> delayIfUnchanged(Request request, Response response) {
-        if (!request.hasWatch()
-                || response.hasFailure()
-                || response.getHistoryPage().getManifestsCount() > 0) {
-            return CompletableFuture.completedFuture(response);
-        }
-        long delayNanos = Math.min(Requests.getWaitNanos(request), STORE_POLL_INTERVAL_NANOS);
-        return CompletableFuture.supplyAsync(() -> response, task -> eventLoop.schedule(delayNanos, task));
+        return new ReplicaJob(queue, role, request, eventLoop, /* trustsStandby= */ true).submit();
     }
 
     /** Reads which leader the root names. */
@@ -222,19 +182,6 @@ public final class Shard {
                         eventLoop);
     }
 
-    private void dispatchRequest(Request request, CompletableFuture<Response> reply) {
-        Leader current = leader;
-        if (current != null && drain == null) {
-            current.executeRequest(request, reply);
-        } else if (takeover != null && waitingBytes < MAX_WAITING_BYTES) {
-            waitingBytes += Admission.getCost(request);
-            waitingRequests.add(() -> dispatchRequest(request, reply));
-        } else {
-            reply.complete(Failures.newResponse(
-                    FailureCode.NOT_LEADER, "Node " + context.nodeId() + " does not lead shard " + log.shard()));
-        }
-    }
-
     private CompletableFuture<Leadership> startTakeover(long suspectedEpoch) {
         CompletableFuture<Leadership> result = new CompletableFuture<>();
         takeover = result;
@@ -249,10 +196,6 @@ public final class Shard {
                     timeout.cancel();
                     takeoverLog.store().close();
                     takeover = null;
-                    waitingBytes = 0;
-                    while (!waitingRequests.isEmpty()) {
-                        waitingRequests.remove().run();
-                    }
                 });
         Futures.propagateResult(attempt, result);
         return result;
@@ -309,6 +252,30 @@ public final class Shard {
 
     private static Leadership describeLeadership(Root root) {
         return new Leadership(root.epoch().number(), root.leaderId(), root.leaderAddress());
+    }
+
+    private final class Role implements ShardRole {
+        @Override
+        public @Nullable Leader findActiveLeader() {
+            return drain == null ? leader : null;
+        }
+
+        @Override
+        public @Nullable CompletableFuture<?> findTakeover() {
+            return takeover;
+        }
+
+        @Override
+        public LogReplica useReplica() {
+            recordReplicaUse();
+            return replica;
+        }
+
+        @Override
+        public Response newNotLeaderResponse() {
+            return Failures.newResponse(
+                    FailureCode.NOT_LEADER, "Node " + context.nodeId() + " does not lead shard " + log.shard());
+        }
     }
 
     /** Keeps the local replica and the standby current, so that either can lead next without replaying the store. */

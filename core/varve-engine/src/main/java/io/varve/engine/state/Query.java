@@ -1,19 +1,21 @@
 package io.varve.engine.state;
 
 import io.varve.engine.index.IndexView;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The input of one read, and the conditions that must hold before its answer is released. */
 public final class Query {
     private final IndexView view;
     private final long leaderTimeMillis;
+    private final byte @Nullable [] resumeKey;
+    private byte @Nullable [] nextKey;
     private long requiredPosition;
     private boolean requiresLatest;
 
-    public Query(IndexView view) {
-        this(view, 0);
-    }
-
-    public Query(IndexView view, long leaderTimeMillis) {
+    /** {@code resumeKey} is the {@link #getNextKey} of the previous turn of the same request, or null in its first turn. */
+    public Query(IndexView view, long leaderTimeMillis, byte @Nullable [] resumeKey) {
+        this.resumeKey = resumeKey;
         this.view = view;
         this.leaderTimeMillis = leaderTimeMillis;
     }
@@ -42,6 +44,20 @@ public final class Query {
     public void requireWholeLog() {
         requirePosition(Long.MAX_VALUE);
         requireLatest();
+    }
+
+    /** Returns the index key at which a listing starts: {@code firstKey}, unless an earlier turn has come further. */
+    public byte[] selectStartKey(byte[] firstKey) {
+        return resumeKey == null || Arrays.compareUnsigned(resumeKey, firstKey) < 0 ? firstKey : resumeKey;
+    }
+
+    /** Declares that a listing has found nothing below {@code key}. Its answer is discarded, and a later turn continues. */
+    public void continueFrom(byte[] key) {
+        nextKey = key;
+    }
+
+    public byte @Nullable [] getNextKey() {
+        return nextKey;
     }
 
     public long getRequiredPosition() {

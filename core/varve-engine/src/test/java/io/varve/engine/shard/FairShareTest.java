@@ -8,7 +8,9 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
@@ -59,67 +61,58 @@ class FairShareTest {
     }
 
     @Test
-    void floodOfSmallCommitsWaitsInOrderWhileNeighborsDoNot() {
+    void burstUsesWhatItsNeighborsLeaveIdle() {
+        // 180 MiB/s.
         sendCommits(12, 15 << 10, SMALL_BYTES);
 
         assertCommitted(neighborResponses);
-        assertThat(floodResponses.get(floodResponses.size() - 1)).isNotDone();
-        assertThat(environment.await(Futures.collectResults(floodResponses)))
-                .allMatch(Response::hasReceipt)
-                .extracting(response -> response.getReceipt().getVersion())
-                .isSorted();
-    }
-
-    @Test
-    void sampledRatesSeparateAFloodFromManyNeighbors() {
-        FairShare fairShare = new FairShare(environment, environment);
-        for (int index = 0; index < 1000; index++) {
-            fairShare.recordLogBytes(NEIGHBOR + index, 100);
-        }
-        // A burst of 12 MiB has the rate limit of 48 MiB/s.
-        for (int index = 0; index < 4500; index++) {
-            fairShare.recordLogBytes("flood", SMALL_BYTES);
-        }
-        assertThat(fairShare.isDominant("flood")).isTrue();
-        assertThat(fairShare.mustWait("flood")).isFalse();
-        for (int index = 0; index < 3750; index++) {
-            fairShare.recordLogBytes("flood", SMALL_BYTES);
-        }
-        assertThat(fairShare.mustWait("flood")).isTrue();
-        assertThat(fairShare.mustWait(NEIGHBOR + 0)).isFalse();
-    }
-
-    @Test
-    void fullQueueRefusesOnlyItsDatabaseAndBeforeTheEventLoop() {
-        sendCommits(12, 15 << 10, SMALL_BYTES);
-        for (int index = 0; index < 5000; index++) {
-            floodResponses.add(leader.shard.executeAsLeader(fixture.newCommit().build()));
-            environment.runFor(Duration.ZERO);
-        }
-
-        assertThat(leader.shard.executeAsLeader(fixture.newCommit().build()))
-                .isCompletedWithValueMatching(response -> Failures.hasCode(response, FailureCode.OVERLOADED));
-        assertThat(leader.execute(fixture.newCommit().setDatabase(NEIGHBOR)).hasReceipt())
-                .isTrue();
-        long committedCount = environment.await(Futures.collectResults(floodResponses)).stream()
-                .filter(Response::hasReceipt)
-                .count();
-        assertThat(leader.execute(fixture.newCommit()).getReceipt().getVersion())
-                .isEqualTo(committedCount + 1);
-    }
-
-    @Test
-    void backlogOfTheEventLoopRefusesOnlyTheFloodingDatabase() {
-        sendCommits(2, 15 << 10, SMALL_BYTES);
-        for (int index = 0; index < 1024; index++) {
-            floodResponses.add(leader.shard.executeAsLeader(fixture.newCommit().build()));
-        }
-
-        assertThat(leader.shard.executeAsLeader(fixture.newCommit().build()))
-                .isCompletedWithValueMatching(response -> Failures.hasCode(response, FailureCode.OVERLOADED));
-        assertThat(leader.execute(fixture.newCommit().setDatabase(NEIGHBOR)).hasReceipt())
-                .isTrue();
         assertCommitted(floodResponses);
+    }
+
+    @Test
+    void stalledLogShedsOnlyTheFloodAndBlocksNoRead() {
+        leader.connection.holdRequests("put .*/log/.*");
+        sendCommits(40, 15 << 10, SMALL_BYTES);
+        sendCommits(12, 15 << 10, SMALL_BYTES);
+
+        assertThat(floodResponses)
+                .filteredOn(CompletableFuture::isDone)
+                .isNotEmpty()
+                .allMatch(response -> Failures.hasCode(response.join(), FailureCode.OVERLOADED));
+        assertThat(leader.execute(fixture.newRequest()
+                                .setGetSnapshot(GetSnapshot.newBuilder().setVersion(0)))
+                        .hasSnapshot())
+                .isTrue();
+
+        leader.connection.releaseRequests();
+        assertThat(environment.await(Futures.collectResults(neighborResponses))).allMatch(Response::hasReceipt);
+        assertThat(floodResponses)
+                .as("The neighbor's commits overtake the flood's")
+                .anyMatch(response -> !response.isDone());
+        List<Long> versions = environment.await(Futures.collectResults(floodResponses)).stream()
+                .filter(Response::hasReceipt)
+                .map(response -> response.getReceipt().getVersion())
+                .toList();
+        assertThat(versions).isSorted();
+        assertThat(leader.execute(fixture.newCommit()).getReceipt().getVersion())
+                .isEqualTo(versions.size() + 1);
+    }
+
+    @Test
+    void commitThatOutwaitsItsTimeoutHasNoEffect() {
+        ShardFixture.TestNode successor = fixture.startNode();
+        successor.connection.holdRequests("put .*");
+        successor.startTakeover();
+        environment.runFor(Duration.ofSeconds(1));
+        CompletableFuture<Response> expired = successor.shard.executeAsLeader(
+                fixture.newCommit().setTimeoutMs(500).build());
+        CompletableFuture<Response> waiting =
+                successor.shard.executeAsLeader(fixture.newCommit().build());
+        environment.runFor(Duration.ofSeconds(1));
+        successor.connection.releaseRequests();
+
+        assertThat(environment.await(expired).getFailure().getOutcomeClass()).isEqualTo(OutcomeClass.NOT_ADMITTED);
+        assertThat(environment.await(waiting).getReceipt().getVersion()).isEqualTo(1);
     }
 
     /** Sends commits for 250 ms, and then waits for two store round trips. The neighbor sends 500 a second, or none. */

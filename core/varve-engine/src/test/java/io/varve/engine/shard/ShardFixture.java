@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.log.Root;
@@ -34,7 +35,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** One shard on a memory store in virtual time, with any number of processes. */
 final class ShardFixture {
@@ -57,7 +57,11 @@ final class ShardFixture {
     }
 
     TestNode startNode() {
-        return new TestNode("node-" + nodeCount++);
+        return startNode(new MemoryPool(Long.MAX_VALUE));
+    }
+
+    TestNode startNode(MemoryPool memoryPool) {
+        return new TestNode("node-" + nodeCount++, memoryPool);
     }
 
     TestNode startLeader() {
@@ -114,23 +118,14 @@ final class ShardFixture {
     /** One process. */
     final class TestNode implements ShardListener {
         final ScriptedStore connection = new ScriptedStore(store, environment);
-        final AtomicLong freeRequestBytes = new AtomicLong(Long.MAX_VALUE);
-        final AtomicLong freeMemoryTableBytes = new AtomicLong(Long.MAX_VALUE);
         final Shard shard;
         TestNode standby;
 
         private final StoreClient client = new StoreClient(connection, format, environment);
 
-        private TestNode(String id) {
+        private TestNode(String id, MemoryPool memoryPool) {
             shard = new Shard(
-                    new ShardContext(
-                            client,
-                            new IndexCache(1 << 20, environment),
-                            options,
-                            id,
-                            id + ":1",
-                            freeRequestBytes,
-                            freeMemoryTableBytes),
+                    new ShardContext(client, new IndexCache(1 << 20, environment), options, id, id + ":1", memoryPool),
                     0,
                     this);
         }

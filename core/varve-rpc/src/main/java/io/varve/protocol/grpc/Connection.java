@@ -10,12 +10,13 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.varve.protocol.Failures;
 import io.varve.protocol.LoadShedder;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.RequestBatch;
-import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -57,7 +58,7 @@ final class Connection {
     private final Consumer<Connection> idleListener;
     private final Queue<PendingCall> unsentCalls = new ConcurrentLinkedQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
-    private final LoadShedder shedder;
+    private final LoadShedder shedder = new LoadShedder();
     private final FlushScheduler flushScheduler;
     /** No pending call expires before this time, so most sweeps visit no call. */
     private final AtomicLong earliestDeadlineNanos = new AtomicLong(System.nanoTime());
@@ -87,7 +88,7 @@ final class Connection {
         this.method = method;
         this.eventLoop = eventLoop;
         this.idleListener = idleListener;
-        shedder = new LoadShedder("The send queue for " + address, LoadShedder.LOCAL_TARGET_NANOS);
+
         flushScheduler = new FlushScheduler(
                 eventLoop,
                 this::flushCalls,
@@ -107,9 +108,11 @@ final class Connection {
                     "Send queue for " + address + " holds " + queuedBytes + " bytes; the limit is " + MAX_QUEUED_BYTES);
             return true;
         }
-        Response refusal = shedder.findRefusal(call.request, queuedBytes, ThreadLocalRandom::current);
-        if (refusal != null) {
-            call.complete(refusal);
+        // A read is too small to cause this queue's delay.
+        if (shedder.shouldShed(queuedBytes, ThreadLocalRandom::current)
+                && Requests.getKind(call.request) == Requests.Kind.MUTATION
+                && Requests.isSheddable(call.request)) {
+            call.complete(Failures.newOverloadResponse("The send queue for " + address + " is overloaded"));
             return true;
         }
         call.queuedBytes = unsentBytes.addAndGet(getQueuedSize(call));
@@ -160,7 +163,7 @@ final class Connection {
                 call.complete(Transport.CANCELLED);
             } else {
                 sentCalls.put(nextCallId++, call);
-                batch.addCall(call);
+                batch.addCall(call, nowNanos);
             }
             batchBytes += getQueuedSize(call);
         }

@@ -36,10 +36,11 @@ final class OutgoingBatch extends InputStream implements Drainable, KnownLength 
     }
 
     /** Adds {@code call} under the next consecutive call id. */
-    void addCall(PendingCall call) {
+    void addCall(PendingCall call, long nowNanos) {
+        int size = call.prepareRequest(nowNanos);
         byteCount += CodedOutputStream.computeUInt64Size(RequestBatch.CALL_IDS_FIELD_NUMBER, firstCallId + calls.size())
-                + CodedOutputStream.computeUInt32Size(RequestBatch.REQUESTS_FIELD_NUMBER, call.requestSize)
-                + call.requestSize;
+                + CodedOutputStream.computeUInt32Size(RequestBatch.REQUESTS_FIELD_NUMBER, size)
+                + size;
         calls.add(call);
     }
 

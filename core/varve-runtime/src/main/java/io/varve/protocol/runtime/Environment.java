@@ -23,6 +23,11 @@ public interface Environment {
     /** Returns the executor for CPU-bound work that is too long for an event loop. */
     Executor getBackgroundExecutor();
 
+    /** Returns how many background tasks can run at once. */
+    default int getBackgroundThreadCount() {
+        return 1;
+    }
+
     /** Returns the CPU time that the process has used, divided by its number of CPUs. Virtual time uses none. */
     default long getCpuNanosPerProcessor() {
         return 0;

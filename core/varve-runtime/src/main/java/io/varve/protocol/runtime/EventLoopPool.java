@@ -24,7 +24,7 @@ final class EventLoopPool {
     private static final Logger LOGGER = LoggerFactory.getLogger(EventLoopPool.class);
     private static final long MAX_QUEUE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     /** Bounds how long one loop's backlog delays the other loops and the timers. */
-    private static final int MAX_BATCH_TASKS = 32;
+    private static final long MAX_BATCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 2;
 
@@ -182,7 +182,8 @@ final class EventLoopPool {
         }
 
         void runBatch() {
-            for (int count = 0; count < MAX_BATCH_TASKS && !isClosed && !tasks.isEmpty(); count++) {
+            long startNanos = System.nanoTime();
+            while (!isClosed && !tasks.isEmpty() && System.nanoTime() - startNanos < MAX_BATCH_NANOS) {
                 runTask(tasks.remove());
             }
             isActive.set(false);

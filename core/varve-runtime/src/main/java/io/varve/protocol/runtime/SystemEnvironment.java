@@ -63,6 +63,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public int getBackgroundThreadCount() {
+        return backgroundPool.getMaximumPoolSize();
+    }
+
+    @Override
     public long getCpuNanosPerProcessor() {
         return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
                 / Runtime.getRuntime().availableProcessors();

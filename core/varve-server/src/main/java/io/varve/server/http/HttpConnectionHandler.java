@@ -154,7 +154,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
         body.reset();
         CompletableFuture.completedFuture(call)
                 .thenCompose(request.handler()::handleCall)
-                .exceptionally(error -> HttpReply.ofResponse(ErrorResponses.describeUnexpectedError(error)))
+                .exceptionally(error -> HttpReply.ofResponse(ErrorResponses.describeError(error)))
                 .thenAcceptAsync(reply -> writeReply(context, reply), context.executor());
     }
 

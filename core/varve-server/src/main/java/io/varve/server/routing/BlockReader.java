@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockContent;
@@ -25,15 +27,11 @@ public final class BlockReader {
     /** Not an AsyncCache, which prints a stack trace for every failed read. */
     private final Cache<CacheKey, CompletableFuture<ByteString>> cache;
 
-    private final ByteBudget budget;
+    private final MemoryPool memoryPool;
 
-    public BlockReader(BlockStore blockStore, long cacheBytes, long maxPendingBytes) {
-        this(blockStore, cacheBytes, new ByteBudget("requests in progress", maxPendingBytes));
-    }
-
-    BlockReader(BlockStore blockStore, long cacheBytes, ByteBudget requestBudget) {
+    public BlockReader(BlockStore blockStore, long cacheBytes, MemoryPool memoryPool) {
         this.blockStore = blockStore;
-        budget = requestBudget.newBulkShare("block reads in progress");
+        this.memoryPool = memoryPool;
         cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(cacheBytes)
@@ -47,12 +45,16 @@ public final class BlockReader {
      * block again: a deposed leader would repeat the outdated location.
      */
     public CompletableFuture<Response> resolveRead(
-            int shard, CompletableFuture<Response> read, Supplier<CompletableFuture<Response>> storeRead) {
-        return resolveRead(shard, read, storeRead, 1);
+            int shard,
+            String database,
+            CompletableFuture<Response> read,
+            Supplier<CompletableFuture<Response>> storeRead) {
+        return resolveRead(shard, database, read, storeRead, 1);
     }
 
     private CompletableFuture<Response> resolveRead(
             int shard,
+            String database,
             CompletableFuture<Response> read,
             Supplier<CompletableFuture<Response>> storeRead,
             int locateCount) {
@@ -61,10 +63,15 @@ public final class BlockReader {
                 return CompletableFuture.completedFuture(response);
             }
             LocatedBlock block = response.getLocatedBlock();
-            return budget.runOperation(block.getLocation().getSize(), () -> readBlock(shard, block))
+            MemoryPool.Reservation reservation = memoryPool.newReservation(Stage.REQUESTS, database);
+            if (!reservation.tryResize(block.getLocation().getSize())) {
+                return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
+            }
+            return readBlock(shard, block)
+                    .whenComplete((content, error) -> reservation.release())
                     .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
                                     && locateCount < MAX_LOCATE_COUNT
-                            ? resolveRead(shard, storeRead.get(), storeRead, locateCount + 1)
+                            ? resolveRead(shard, database, storeRead.get(), storeRead, locateCount + 1)
                             : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error)));
         });
     }

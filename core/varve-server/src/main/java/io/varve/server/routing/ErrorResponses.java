@@ -1,5 +1,6 @@
 package io.varve.server.routing;
 
+import io.varve.engine.flow.ShedException;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
@@ -30,11 +31,14 @@ public final class ErrorResponses {
                     cause instanceof StorageException ? FailureCode.STORE_UNAVAILABLE : FailureCode.CORRUPT_DATA,
                     String.valueOf(cause.getMessage()));
         }
-        return describeUnexpectedError(cause);
+        return describeError(cause);
     }
 
-    /** Describes a defect. Its outcome class is {@code UNCERTAIN}. */
-    public static Response describeUnexpectedError(Throwable error) {
+    /** Describes a shed request, or else a defect, whose outcome class is {@code UNCERTAIN}. */
+    public static Response describeError(Throwable error) {
+        if (Futures.unwrapCause(error) instanceof ShedException shed) {
+            return shed.getResponse();
+        }
         LOGGER.error("Request failed unexpectedly", error);
         return Failures.newResponse(
                 FailureCode.INTERNAL, Futures.unwrapCause(error).toString());

@@ -67,10 +67,12 @@ final class HedgedRead {
         }
     }
 
+    /** A shed read is final, because replaying the log for it would cost more than serving it. */
     static boolean isFinal(Response response) {
         OutcomeClass outcomeClass = response.getFailure().getOutcomeClass();
         return !response.hasFailure()
                 || (outcomeClass != OutcomeClass.UNCERTAIN && outcomeClass != OutcomeClass.NOT_ADMITTED)
+                || Failures.hasCode(response, FailureCode.OVERLOADED)
                 || Failures.hasCode(response, FailureCode.LEDGER_EXPIRED);
     }
 }

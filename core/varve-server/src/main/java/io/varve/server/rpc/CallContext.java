@@ -18,7 +18,7 @@ record CallContext(
         Channel connection,
         NetworkThreadMonitor threadMonitor) {
     CompletableFuture<Response> handleRequest(Request request) {
-        Response refusal = threadMonitor.findRefusal(request);
+        Response refusal = threadMonitor.findShedResponse(request);
         return refusal == null
                 ? handler.handle(request)
                 : CompletableFuture.completedFuture(nodeHandler.reportRefusal(request, refusal));

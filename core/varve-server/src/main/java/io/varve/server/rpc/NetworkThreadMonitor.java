@@ -1,6 +1,9 @@
 package io.varve.server.rpc;
 
+import io.varve.engine.flow.UsageMeter;
+import io.varve.protocol.Failures;
 import io.varve.protocol.LoadShedder;
+import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.Executor;
@@ -13,19 +16,25 @@ import org.jspecify.annotations.Nullable;
  * probes, although no shard has a queue. Confined to the thread.
  */
 final class NetworkThreadMonitor {
+    private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+    private static final Response LATE_RESPONSE =
+            Failures.newOverloadResponse("The database sends more than its share of an overloaded network thread");
+
     private final Executor eventLoop;
     private final LongSupplier nanoClock;
-    private final LoadShedder shedder = new LoadShedder("A network thread of the node", LoadShedder.LOCAL_TARGET_NANOS);
+    private final LoadShedder shedder = new LoadShedder();
+    private final UsageMeter usage;
     private boolean isMeasuring;
 
     NetworkThreadMonitor(Executor eventLoop, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.eventLoop = eventLoop;
+        usage = new UsageMeter(nanoClock);
     }
 
-    /** Returns the response that refuses {@code request}, or null. */
+    /** Returns the response that sheds {@code request}, or null. */
     @Nullable
-    Response findRefusal(Request request) {
+    Response findShedResponse(Request request) {
         if (!isMeasuring) {
             isMeasuring = true;
             long startNanos = nanoClock.getAsLong();
@@ -35,6 +44,12 @@ final class NetworkThreadMonitor {
                 shedder.recordDelay(startNanos, 1, nanoClock.getAsLong());
             });
         }
-        return shedder.findRefusal(request, 1, ThreadLocalRandom::current);
+        if (!shedder.isOverloaded() || !Requests.isSheddable(request)) {
+            return null;
+        }
+        usage.recordBytes(request.getDatabase(), REQUEST_OVERHEAD_BYTES + (long) request.getSerializedSize());
+        return !usage.isBelowMean(request.getDatabase()) && shedder.shouldShed(1, ThreadLocalRandom::current)
+                ? LATE_RESPONSE
+                : null;
     }
 }

@@ -8,6 +8,7 @@ import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.Request;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NetworkThreadMonitorTest {
@@ -22,25 +23,29 @@ class NetworkThreadMonitorTest {
     private final NetworkThreadMonitor monitor = new NetworkThreadMonitor(tasks::add, () -> nowMillis * 1_000_000);
 
     @Test
-    void refusesCommitsButNoProbesWhileIterationsAreSlow() {
+    void shedsOnlyTheBusyDatabaseWhileIterationsAreSlow() {
         runIterations(5, 300);
-        assertThat(monitor.findRefusal(COMMIT).getFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
-        assertThat(monitor.findRefusal(PROBE)).isNull();
+        IntStream.range(0, 100).forEach(index -> monitor.findShedResponse(COMMIT));
+        assertThat(monitor.findShedResponse(
+                        COMMIT.toBuilder().setDatabase("neighbor").build()))
+                .isNull();
+        assertThat(monitor.findShedResponse(COMMIT).getFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
+        assertThat(monitor.findShedResponse(PROBE)).isNull();
 
         runIterations(1, 1);
-        assertThat(monitor.findRefusal(COMMIT)).isNull();
+        assertThat(monitor.findShedResponse(COMMIT)).isNull();
     }
 
     @Test
-    void refusesNothingAfterOnePause() {
+    void shedsNothingAfterOnePause() {
         runIterations(1, 5000);
 
-        assertThat(monitor.findRefusal(COMMIT)).isNull();
+        assertThat(monitor.findShedResponse(COMMIT)).isNull();
     }
 
     private void runIterations(int iterationCount, long durationMillis) {
         for (int index = 0; index < iterationCount; index++) {
-            monitor.findRefusal(COMMIT);
+            monitor.findShedResponse(COMMIT);
             nowMillis += durationMillis;
             tasks.remove().run();
         }

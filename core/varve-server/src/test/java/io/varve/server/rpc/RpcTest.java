@@ -203,7 +203,10 @@ class RpcTest {
         };
         server = startServer(port);
         assertThat(send(newRequest(3, 1)).join().getReceipt().getVersion()).isEqualTo(3);
-        assertThat(received).containsExactly(newRequest(3, 1));
+        assertThat(received).singleElement().satisfies(request -> {
+            assertThat(request.getTimeoutMs()).isBetween(1, 50_000);
+            assertThat(request.toBuilder().clearTimeoutMs().build()).isEqualTo(newRequest(3, 1));
+        });
     }
 
     @Test

@@ -37,13 +37,13 @@ final class RuleScenarioTest extends ScenarioTestBase {
         assertThat(readTable()).containsExactly("a");
     }
 
-    /** R11, which {@link RefusalInvariant} checks. Inline and uploaded commits meet each overload check in turn. */
+    /** R11, which {@link RefusalInvariant} checks. An inline commit meets one overload check, and an uploaded one two. */
     @Test
-    void commitRefusedForOverloadHasNoEffect() {
-        for (int checkIndex = 0; checkIndex < 4; checkIndex++) {
+    void shedCommitHasNoEffect() {
+        for (int checkIndex = 0; checkIndex < 3; checkIndex++) {
             AtomicInteger remainingChecks = new AtomicInteger(checkIndex / 2);
             findLeader().getEnvironment().setOverloadInjector(() -> remainingChecks.getAndDecrement() == 0);
-            byte[] content = new byte[1 + checkIndex % 2 * SimulationSettings.INLINE_COMMIT_BYTES];
+            byte[] content = new byte[1 + Math.min(1, checkIndex) * SimulationSettings.INLINE_COMMIT_BYTES];
             environment.getRandom().nextBytes(content);
 
             await(database.newCommit().addBlock(TABLE, content).commitAsync());

@@ -1,0 +1,135 @@
+package io.varve.engine.flow;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.Response;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Bounds the memory that a node holds for its tenants. Each stage has a guaranteed eighth, and the stages share the rest.
+ * An owner may hold no more than stays free, so any number of floods leave room for the others. Thread-safe.
+ */
+@SuppressWarnings("EnumOrdinal") // One array keeps all counters in one cache line.
+public final class MemoryPool {
+    /** A use of memory that the other uses must not be able to stop. */
+    public enum Stage {
+        /** Requests from their arrival until their response exists, and the blocks that they read. */
+        REQUESTS,
+        /** Requests that delay never sheds; see {@link Requests#isSheddable}. */
+        PRIORITY_REQUESTS,
+        /** Responses that clients have not read. */
+        RESPONSES,
+        /** Index entries that await a checkpoint. */
+        MEMORY_TABLES
+    }
+
+    /** Sheds a request for which a reservation failed. */
+    public static final Response EXHAUSTED_RESPONSE = Failures.newOverloadResponse(
+            "The caller's requests in progress hold their whole share of the node's memory");
+
+    private static final int STAGE_COUNT = Stage.values().length;
+
+    /** An owner of at most this much may also use the last free bytes. */
+    private static final long SMALL_OWNER_BYTES = 1 << 20;
+
+    private record OwnerKey(Stage stage, String owner) {}
+
+    private final long capacityBytes;
+    private final long guaranteedBytes;
+
+    /** What large owners leave free. Below this use of a stage, reservations also save the lookups by owner. */
+    private final long headroomBytes;
+
+    private final AtomicLongArray usedBytes = new AtomicLongArray(STAGE_COUNT);
+    private final Map<OwnerKey, Long> bytesByOwner = new ConcurrentHashMap<>();
+
+    public MemoryPool(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+        guaranteedBytes = capacityBytes / STAGE_COUNT / 2;
+        headroomBytes = guaranteedBytes / 2;
+    }
+
+    /** Returns an empty reservation. {@code owner} is usually a database name. */
+    public Reservation newReservation(Stage stage, String owner) {
+        return new Reservation(stage, owner);
+    }
+
+    /** Reserves for an owner that counts its own {@code heldBytes}. One reservation always fits in an empty stage. */
+    public boolean tryAddBytes(Stage stage, long byteCount, long heldBytes) {
+        long minFreeBytes = heldBytes + byteCount <= SMALL_OWNER_BYTES ? 0 : heldBytes + headroomBytes;
+        // Testing first keeps a failing large reservation from failing concurrent small ones.
+        if (getUsedBytes(stage) > 0 && getFreeBytes(stage) - byteCount < minFreeBytes) {
+            return false;
+        }
+        if (usedBytes.getAndAdd(stage.ordinal(), byteCount) > 0 && getFreeBytes(stage) < minFreeBytes) {
+            addBytes(stage, -byteCount);
+            return false;
+        }
+        return true;
+    }
+
+    /** Charges memory that is already in use, or releases memory if {@code byteCount} is negative. */
+    public void addBytes(Stage stage, long byteCount) {
+        if (byteCount != 0) {
+            usedBytes.addAndGet(stage.ordinal(), byteCount);
+        }
+    }
+
+    public long getUsedBytes(Stage stage) {
+        return usedBytes.get(stage.ordinal());
+    }
+
+    /** Returns what {@code stage} may still reserve. It is negative if {@link #addBytes} has exceeded the capacity. */
+    public long getFreeBytes(Stage stage) {
+        long limitBytes = capacityBytes;
+        for (int index = 0; index < STAGE_COUNT; index++) {
+            limitBytes -= index == stage.ordinal() ? 0 : Math.max(guaranteedBytes, usedBytes.get(index));
+        }
+        return Math.max(guaranteedBytes, limitBytes) - getUsedBytes(stage);
+    }
+
+    /** The memory of one request in one stage. One thread at a time uses it. */
+    public final class Reservation {
+        private final Stage stage;
+        private final String owner;
+        private long reservedBytes;
+        private long attributedBytes;
+
+        private Reservation(Stage stage, String owner) {
+            this.stage = stage;
+            this.owner = owner;
+        }
+
+        /** Replaces the reserved amount. After a failure, nothing is reserved. */
+        public boolean tryResize(long byteCount) {
+            release();
+            if (byteCount == 0) {
+                return true;
+            }
+            OwnerKey key = getUsedBytes(stage) + byteCount > headroomBytes ? new OwnerKey(stage, owner) : null;
+            if (!tryAddBytes(stage, byteCount, key == null ? 0 : bytesByOwner.getOrDefault(key, 0L))) {
+                return false;
+            }
+            reservedBytes = byteCount;
+            if (key != null) {
+                attributeBytes(key, byteCount);
+            }
+            return true;
+        }
+
+        public void release() {
+            addBytes(stage, -reservedBytes);
+            reservedBytes = 0;
+            if (attributedBytes > 0) {
+                attributeBytes(new OwnerKey(stage, owner), -attributedBytes);
+            }
+        }
+
+        private void attributeBytes(OwnerKey key, long byteCount) {
+            attributedBytes += byteCount;
+            bytesByOwner.merge(key, byteCount, (held, added) -> held + added == 0 ? null : held + added);
+        }
+    }
+}

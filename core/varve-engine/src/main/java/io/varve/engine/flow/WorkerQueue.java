@@ -1,0 +1,75 @@
+package io.varve.engine.flow;
+
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the work of tenants that is too long for an event loop or a network thread, such as parsing and compression, on
+ * the background threads. Checkpoints use those threads directly, and so wait for one turn at most. Thread-safe.
+ */
+public final class WorkerQueue {
+    private final AdmissionQueue queue;
+
+    public WorkerQueue(Environment environment) {
+        // The other half of the processors remains for event loops, network threads and checkpoints.
+        int concurrency = Math.max(1, environment.getBackgroundThreadCount() / 2);
+        queue = new AdmissionQueue(environment, environment.getBackgroundExecutor(), concurrency);
+    }
+
+    /** See {@link AdmissionQueue#findShedResponse}. */
+    public @Nullable Response findShedResponse(String owner, Job.Lane lane) {
+        return queue.findShedResponse(owner, lane);
+    }
+
+    /** Runs {@code turn}, or fails with {@link ShedException} if it has not started within {@code timeoutNanos}. */
+    public <T> CompletableFuture<T> submitTurn(String owner, Job.Lane lane, long timeoutNanos, Supplier<T> turn) {
+        return submitTurn(owner, lane, timeoutNanos, null, 0, turn);
+    }
+
+    /** Like {@link #submitTurn}, for a turn that starts a write of {@code byteCount} once {@code window} has room. */
+    public <T> CompletableFuture<T> submitWrite(
+            String owner, long timeoutNanos, WriteWindow window, long byteCount, Supplier<CompletableFuture<T>> turn) {
+        return submitTurn(owner, Job.Lane.BULK, timeoutNanos, window, byteCount, () -> {
+                    CompletableFuture<T> write = turn.get();
+                    window.addWrite(byteCount, write);
+                    return write;
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private <T> CompletableFuture<T> submitTurn(
+            String owner,
+            Job.Lane lane,
+            long timeoutNanos,
+            @Nullable WriteWindow window,
+            long byteCount,
+            Supplier<T> turn) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Job job = new Job(queue, owner, timeoutNanos) {
+            @Override
+            protected Lane getLane() {
+                return lane;
+            }
+
+            @Override
+            protected @Nullable CompletableFuture<?> findBlocker() {
+                return window == null ? null : window.findBlocker();
+            }
+
+            @Override
+            protected void onDeadlineExceeded() {
+                result.completeExceptionally(new ShedException(DEADLINE_RESPONSE));
+            }
+        };
+        return result.completeAsync(
+                () -> {
+                    job.chargeBytes(byteCount);
+                    return turn.get();
+                },
+                job);
+    }
+}

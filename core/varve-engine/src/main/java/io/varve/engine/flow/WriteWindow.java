@@ -1,0 +1,76 @@
+package io.varve.engine.flow;
+
+import com.google.common.primitives.Longs;
+import io.varve.protocol.runtime.Environment;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the bytes of unconfirmed store writes to what the store accepts in a second. A saturated link or a stalled store
+ * fills no local queue by itself; this moves the backlog into an {@link AdmissionQueue}. Thread-safe.
+ */
+public final class WriteWindow {
+    /** Above the time that writes need on a store with ten times its usual latency. */
+    private static final long TARGET_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_GROWTH_FACTOR = 64;
+
+    private final Environment environment;
+    private final long minBytes;
+    private volatile @Nullable CompletableFuture<Void> blocker;
+
+    // Guarded by this.
+    private long windowBytes;
+    private long pendingBytes;
+
+    /** Below {@code minBytes}, a lower load would not make the store faster. */
+    public WriteWindow(long minBytes, Environment environment) {
+        this.environment = environment;
+        this.minBytes = minBytes;
+        this.windowBytes = MAX_GROWTH_FACTOR * minBytes;
+    }
+
+    /** Counts {@code byteCount} until {@code write} completes. */
+    public void addWrite(long byteCount, CompletableFuture<?> write) {
+        long backlogBytes = startWrite(byteCount);
+        long startNanos = environment.nanoTime();
+        write.whenComplete((result, error) -> {
+            CompletableFuture<Void> ended = finishWrite(byteCount, backlogBytes, environment.nanoTime() - startNanos);
+            if (ended != null) {
+                ended.complete(null);
+            }
+        });
+    }
+
+    /** Returns a future that completes when the window has room again, or null if it has room. */
+    public @Nullable CompletableFuture<?> findBlocker() {
+        return blocker;
+    }
+
+    private synchronized long startWrite(long byteCount) {
+        pendingBytes += byteCount;
+        if (pendingBytes >= windowBytes && blocker == null) {
+            blocker = new CompletableFuture<>();
+        }
+        return pendingBytes;
+    }
+
+    /** Returns the blocker that the caller must complete, outside the lock. */
+    private synchronized @Nullable CompletableFuture<Void> finishWrite(
+            long byteCount, long backlogBytes, long latencyNanos) {
+        pendingBytes -= byteCount;
+        long estimateBytes = (long) ((double) backlogBytes * TARGET_NANOS / Math.max(1, latencyNanos));
+        // A write that was on time shows only a lower bound of the store's rate.
+        if (latencyNanos > TARGET_NANOS || estimateBytes > windowBytes) {
+            windowBytes = Longs.constrainToRange(estimateBytes, minBytes, MAX_GROWTH_FACTOR * minBytes);
+        }
+
+        if (pendingBytes >= windowBytes) {
+            return null;
+        }
+        CompletableFuture<Void> ended = blocker;
+        blocker = null;
+        return ended;
+    }
+}

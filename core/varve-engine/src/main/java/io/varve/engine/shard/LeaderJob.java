@@ -1,0 +1,65 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.flow.AdmissionQueue;
+import io.varve.engine.index.IndexView;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.Request;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request for a shard's leader. After {@link #submit}, it is confined to the event loop. */
+final class LeaderJob extends RequestJob {
+    final boolean isMutation;
+
+    /** The view of the previous step of a large commit, whose pages the next step keeps. Null before the first step. */
+    @Nullable
+    IndexView previousStepView;
+
+    /** Where a listing continues in its next turn. */
+    byte @Nullable [] resumeKey;
+
+    /** The leader that started the request. No other may continue it. */
+    private @Nullable Leader leader;
+
+    LeaderJob(AdmissionQueue queue, ShardRole role, Request request) {
+        super(queue, role, request);
+        isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
+    }
+
+    @Override
+    void start() {
+        leader = role.findActiveLeader();
+        if (leader == null) {
+            reply.complete(role.newNotLeaderResponse());
+        } else {
+            leader.executeRequest(this);
+        }
+    }
+
+    boolean isStarted() {
+        return leader != null;
+    }
+
+    @Override
+    protected Lane getLane() {
+        if (previousStepView != null) {
+            return Lane.BULK;
+        }
+        if (Requests.hasReservedCapacity(request) || request.hasGetLogPosition()) {
+            return Lane.PRIORITY;
+        }
+        return isMutation ? Lane.MUTATION : Lane.READ;
+    }
+
+    @Override
+    protected @Nullable CompletableFuture<?> findBlocker() {
+        Leader current = leader == null ? role.findActiveLeader() : leader;
+        return current == null ? role.findTakeover() : current.findBlocker(this);
+    }
+
+    /** Undoing the steps of a large commit would cost as much as finishing it. */
+    @Override
+    protected boolean isExpired(long nowNanos) {
+        return previousStepView == null && super.isExpired(nowNanos);
+    }
+}

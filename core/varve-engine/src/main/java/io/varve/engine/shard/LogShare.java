@@ -1,0 +1,50 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.flow.UsageMeter;
+import io.varve.protocol.runtime.Environment;
+import java.util.concurrent.TimeUnit;
+
+/** Finds the databases that write far more to a shard's log than their neighbors. Confined to the event loop. */
+final class LogShare {
+    /** A database may always write this many times the bytes of all light neighbors together. */
+    private static final int NEIGHBOR_FACTOR = 3;
+
+    /** A smaller commit is not worth a store write of its own. */
+    private static final int MIN_UPLOAD_BYTES = 16 << 10;
+
+    private static final long NEIGHBOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final UsageMeter usage;
+    private long neighborEndNanos;
+
+    LogShare(Environment environment) {
+        usage = new UsageMeter(environment::nanoTime);
+        neighborEndNanos = environment.nanoTime();
+    }
+
+    /** Counts the records and inline blocks of one decision. */
+    void recordLogBytes(String database, long byteCount) {
+        usage.recordBytes(database, byteCount);
+    }
+
+    /**
+     * Returns whether a commit's blocks may be inline, where the small commits of other databases would wait for them
+     * (R3). Redirected bytes count too, so that a database over its quota stays out of the log.
+     */
+    boolean tryInline(String database, long blockBytes, long nowNanos) {
+        if (blockBytes < MIN_UPLOAD_BYTES) {
+            neighborEndNanos = usage.isHeavy(database) ? neighborEndNanos : nowNanos + NEIGHBOR_TIMEOUT_NANOS;
+            return true;
+        }
+        if (nowNanos - neighborEndNanos >= 0 || !usage.exceedsLightOwners(database, NEIGHBOR_FACTOR)) {
+            return true;
+        }
+        usage.recordBytes(database, blockBytes);
+        return false;
+    }
+
+    /** Returns whether {@code database} is one of the few that cause most of the shard's writes. */
+    boolean isDominant(String database) {
+        return usage.hasShare(database, 1.0 / (NEIGHBOR_FACTOR + 1));
+    }
+}

@@ -1,0 +1,87 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.flow.AdmissionQueue;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.log.LeadershipLostException;
+import io.varve.engine.state.Query;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One read from this process's copy of a shard's log. After {@link #submit}, it is confined to the event loop. */
+final class ReplicaJob extends RequestJob {
+    private static final long STORE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private record Answer(Query query, Response response) {}
+
+    private final EventLoop eventLoop;
+    private final boolean trustsStandby;
+
+    /** With {@code trustsStandby}, a current standby answers for a given version without reading the log's end. */
+    ReplicaJob(AdmissionQueue queue, ShardRole role, Request request, EventLoop eventLoop, boolean trustsStandby) {
+        super(queue, role, request);
+        this.eventLoop = eventLoop;
+        this.trustsStandby = trustsStandby;
+    }
+
+    @Override
+    protected Lane getLane() {
+        return Lane.REPLICA_READ;
+    }
+
+    @Override
+    void start() {
+        if (!trustsStandby || !role.useReplica().isStreaming()) {
+            readFromStore();
+            return;
+        }
+        role.useReplica().readState(view -> answerQuery(view, null)).whenComplete((answer, error) -> {
+            if (error == null
+                    && !answer.query().requiresLatest()
+                    && !answer.response().hasFailure()) {
+                continueOrReply(answer, null);
+            } else if (error != null && Futures.unwrapCause(error) instanceof LeadershipLostException) {
+                reply.complete(Operations.describeError(error));
+            } else {
+                readFromStore();
+            }
+        });
+    }
+
+    private void readFromStore() {
+        role.useReplica().readLatest(view -> answerQuery(view, null)).whenComplete(this::continueOrReply);
+    }
+
+    private Answer answerQuery(IndexView view, byte @Nullable [] resumeKey) {
+        view.runInTurnOf(this);
+        Query query = new Query(view, 0, resumeKey);
+        return new Answer(query, Operations.answerQuery(query, request));
+    }
+
+    private void continueOrReply(Answer answer, @Nullable Throwable error) {
+        if (error != null) {
+            reply.complete(Operations.describeError(error));
+        } else if (answer.query().getNextKey() != null) {
+            CompletableFuture.completedFuture(answer.query().getNextKey())
+                    .thenComposeAsync(key -> role.useReplica().readState(view -> answerQuery(view, key)), this)
+                    .whenComplete(this::continueOrReply);
+        } else if (isUnchanged(answer.response())) {
+            // Without a leader a watcher polls the store, at a rate that this bounds.
+            long delayNanos = Math.min(Requests.getWaitNanos(request), STORE_POLL_INTERVAL_NANOS);
+            eventLoop.schedule(delayNanos, () -> reply.complete(answer.response()));
+        } else {
+            reply.complete(answer.response());
+        }
+    }
+
+    private boolean isUnchanged(Response response) {
+        return request.hasWatch()
+                && !response.hasFailure()
+                && response.getHistoryPage().getManifestsCount() == 0;
+    }
+}

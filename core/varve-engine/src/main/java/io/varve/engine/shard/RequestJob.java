@@ -1,0 +1,51 @@
+package io.varve.engine.shard;
+
+import io.varve.engine.flow.AdmissionQueue;
+import io.varve.engine.flow.Job;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its shard's event loop. */
+abstract class RequestJob extends Job {
+    final Request request;
+    final ShardRole role;
+    final CompletableFuture<Response> reply = new CompletableFuture<>();
+
+    RequestJob(AdmissionQueue queue, ShardRole role, Request request) {
+        super(queue, request.getDatabase(), Requests.getTimeoutNanos(request));
+        this.role = role;
+        this.request = request;
+    }
+
+    /** Sheds the request or queues its first turn. Any thread may call this, so shedding costs the event loop nothing. */
+    final CompletableFuture<Response> submit() {
+        Response shedResponse = findShedResponse();
+        if (shedResponse == null) {
+            execute(this::runFirstTurn);
+        }
+        return shedResponse == null ? reply : CompletableFuture.completedFuture(shedResponse);
+    }
+
+    final @Nullable Response findShedResponse() {
+        return Requests.isSheddable(request) ? getQueue().findShedResponse(request.getDatabase(), getLane()) : null;
+    }
+
+    /** Starts the work that completes {@link #reply}. */
+    abstract void start();
+
+    private void runFirstTurn() {
+        try {
+            start();
+        } catch (RuntimeException e) {
+            reply.complete(Operations.describeError(e));
+        }
+    }
+
+    @Override
+    protected final void onDeadlineExceeded() {
+        reply.complete(DEADLINE_RESPONSE);
+    }
+}
