@@ -31,6 +31,7 @@
     <module>dev/varve-bench</module>
     <module>dev/varve-local-cluster</module>
     <module>dev/varve-store-simulator</module>
+    <module>dev/varve-testkit</module>
     <module>dev/varve-tools</module>
     <module>dev/varve-verify</module>
     <module>examples/java</module>
@@ -267,6 +268,11 @@
       <dependency>
         <groupId>io.varve</groupId>
         <artifactId>varve-store-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.varve</groupId>
+        <artifactId>varve-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

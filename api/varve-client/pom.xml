@@ -15,5 +15,10 @@
       <groupId>io.varve</groupId>
       <artifactId>varve-rpc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.varve</groupId>
+      <artifactId>varve-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -19,6 +19,11 @@
       <groupId>io.varve</groupId>
       <artifactId>varve-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.varve</groupId>
+      <artifactId>varve-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>io.varve</groupId>
+      <artifactId>varve-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.varve</groupId>
       <artifactId>varve-local-cluster</artifactId>
     </dependency>
     <dependency>

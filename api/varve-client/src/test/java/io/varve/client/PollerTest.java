@@ -2,7 +2,7 @@ package io.varve.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;

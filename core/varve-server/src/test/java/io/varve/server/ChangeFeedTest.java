@@ -21,11 +21,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ChangeFeedTest {
     private final VirtualCluster cluster = VirtualCluster.startBalanced(1, 3, 4);
     private final String name = cluster.createDatabaseOn(0);
-    private final VirtualProcess process = new VirtualProcess(cluster, "worker:1");
+    private final VirtualProcess process = new VirtualProcess(cluster, "worker");
     private final VarveClient client = VarveClient.builder()
             .endpoints("node0:7400,node1:7400,node2:7400")
-            .transport(process)
-            .environment(process)
+            .transport(process.transport)
+            .environment(process.getEnvironment())
             .callbackExecutor(Runnable::run)
             .build();
     private final Database database = client.getDatabase(name);

@@ -78,7 +78,8 @@ class FailoverTest {
     }
 
     private static CompletableFuture<Long> sendUntilCommitted(VirtualProcess process, Request commit) {
-        return process.send(process.address, commit, TimeUnit.MINUTES.toNanos(1))
+        return process.transport
+                .send(process.address, commit, TimeUnit.MINUTES.toNanos(1))
                 .thenCompose(response -> response.hasReceipt()
                         ? CompletableFuture.completedFuture(
                                 response.getReceipt().getVersion())

@@ -53,12 +53,12 @@ class SlowKeyTest {
     private List<Long> measureCommitMillis(int commitCount) {
         List<Long> latencies = new ArrayList<>();
         for (int index = 0; index < commitCount; index++) {
-            long startNanos = process.nanoTime();
+            long startNanos = cluster.environment.nanoTime();
             process.node
                     .handle(cluster.newCommit(database, BlockCodec.compressBlock(new byte[10])))
                     .thenAccept(response -> latencies.add(
                             response.hasReceipt()
-                                    ? TimeUnit.NANOSECONDS.toMillis(process.nanoTime() - startNanos)
+                                    ? TimeUnit.NANOSECONDS.toMillis(cluster.environment.nanoTime() - startNanos)
                                     : Long.MAX_VALUE));
             cluster.environment.runFor(Duration.ofMillis(10));
         }

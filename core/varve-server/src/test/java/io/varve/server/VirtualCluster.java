@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.protocol.RequestId;
 import io.varve.protocol.Requests;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.NewBlock;
@@ -12,8 +11,16 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ShardDescriptor;
 import io.varve.protocol.v1.TableChange;
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.Operation;
 import io.varve.storage.ListPage;
 import io.varve.storage.memory.MemoryObjectStore;
+import io.varve.testkit.FaultRules;
+import io.varve.testkit.Message;
+import io.varve.testkit.MessageFault;
+import io.varve.testkit.StoreRequest;
+import io.varve.testkit.Testbed;
+import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
@@ -29,7 +36,8 @@ import java.util.stream.IntStream;
 /** Nodes that share one store and one network, on one thread in virtual time. */
 final class VirtualCluster {
     final VirtualEnvironment environment;
-    final MemoryObjectStore store = new MemoryObjectStore();
+    final Testbed testbed;
+    final MemoryObjectStore store;
     final Map<String, VirtualProcess> processes = new TreeMap<>();
     final int shardCount;
     /** Drops requests and responses by sender and receiver address. */
@@ -48,6 +56,34 @@ final class VirtualCluster {
     VirtualCluster(long seed, int shardCount) {
         environment = new VirtualEnvironment(seed);
         this.shardCount = shardCount;
+        testbed = Testbed.create(environment, request -> getSender(request).sampleStoreLatencyNanos(request));
+        store = testbed.store().getObjects();
+        addNetworkRules(testbed.network().getFaults());
+        addStoreRules(testbed.store().getFaults());
+    }
+
+    private void addNetworkRules(FaultRules<Message, MessageFault> faults) {
+        faults.addObserver(message -> messageCount += message.isResponse() ? 0 : 1);
+        faults.addRule(
+                MessageFault.DROP,
+                message -> 0,
+                message -> dropsMessage.test(message.source(), message.destination())
+                        || (!message.isResponse() && dropsRequest.test(message.source(), message.destination())));
+        faults.addRule(MessageFault.DELAY, message -> extraDelayNanos.applyAsLong(message.source()), message -> true);
+    }
+
+    private void addStoreRules(FaultRules<StoreRequest, FaultKind> faults) {
+        faults.addObserver(request -> {
+            storeRequestCount++;
+            boolean hasWritePrice = request.operation() == Operation.PUT || request.operation() == Operation.LIST;
+            membershipWriteCount += hasWritePrice && request.key().startsWith("nodes/") ? 1 : 0;
+        });
+        faults.addRule(FaultKind.OUTAGE, request -> 0, request -> !getSender(request).isStoreReachable);
+        faults.addRule(FaultKind.HANG, request -> getSender(request).reserveLink(request), StoreRequest::isCreation);
+    }
+
+    private static VirtualProcess getSender(StoreRequest request) {
+        return (VirtualProcess) request.sender();
     }
 
     static VirtualCluster startBalanced(long seed, int nodeCount, int shardCount) {
@@ -59,14 +95,14 @@ final class VirtualCluster {
     }
 
     void startNode(int index) {
-        VirtualProcess process = new VirtualProcess(this, "node" + index + ":7400");
+        VirtualProcess process = new VirtualProcess(this, "node" + index);
         processes.put(process.address, process);
         Node.open(
                         new NodeRuntime(
-                                process,
-                                process,
-                                process,
-                                process,
+                                process.getEnvironment(),
+                                testbed.store().connect(process),
+                                process.transport,
+                                process.transport,
                                 process,
                                 process.address,
                                 "",
@@ -75,6 +111,7 @@ final class VirtualCluster {
                         NodeOptions.builder().shardCount(shardCount).build())
                 .thenAccept(node -> {
                     process.node = node;
+                    testbed.network().addListener(process, node);
                     node.joinCluster();
                 });
     }

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.varve.engine.index.FaultInjectingStore;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.BlockLocation;
+import io.varve.testkit.StoreConnection;
+import io.varve.testkit.Testbed;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,7 +28,8 @@ class BlockStoreTest {
     private static final int BLOCK_COUNT = 40;
 
     private final VirtualEnvironment environment = new VirtualEnvironment(1);
-    private final FaultInjectingStore store = new FaultInjectingStore(environment);
+    private final StoreConnection store =
+            Testbed.create(environment, request -> 1_000_000).connectStore("node");
     private final BlockStore blockStore = new BlockStore(new StoreClient(store, new ObjectFormat(1), environment));
     private final byte[] content = new byte[BLOCK_COUNT * BLOCK_BYTES];
 
@@ -44,7 +46,7 @@ class BlockStoreTest {
             assertThat(reads.get(index)).isCompletedWithValue(getBlock(index));
         }
         // Eight immediate reads, and two ranges of 1 MiB.
-        assertThat(store.readCount).isEqualTo(10);
+        assertThat(store.usage.readCount).isEqualTo(10);
     }
 
     @Test

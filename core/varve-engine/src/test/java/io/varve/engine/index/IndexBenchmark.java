@@ -60,11 +60,11 @@ final class IndexBenchmark {
                             .mapToLong(shard -> shard.uncachedCommitCount)
                             .sum(),
                     shards.stream()
-                                    .mapToLong(shard -> shard.fixture.store.writtenBytes)
+                                    .mapToLong(shard -> shard.fixture.store.usage.writtenBytes)
                                     .sum()
                             / 1_000_000,
                     shards.stream()
-                            .mapToLong(shard -> shard.fixture.store.writeCount)
+                            .mapToLong(shard -> shard.fixture.store.usage.writeCount)
                             .sum(),
                     shards.get(0).fixture.index.getManifest().getSerializedSize(),
                     shards.get(0).fixture.index.getManifest().getRunsCount());

@@ -31,8 +31,7 @@ class IndexFailureTest {
     @Test
     void reportsEveryFlippedByteAndTruncationOfSection() {
         writeEntries();
-        byte[] original = ByteString.copyFrom(fixture.store
-                        .objects
+        byte[] original = ByteString.copyFrom(fixture.objects
                         .get(FILE_KEY, ByteRange.all())
                         .join()
                         .orElseThrow()
@@ -42,8 +41,8 @@ class IndexFailureTest {
             byte[] flipped = original.clone();
             flipped[offset] ^= 0x40;
             for (byte[] corrupt : List.of(flipped, Arrays.copyOf(original, offset))) {
-                fixture.store.objects.delete(List.of(FILE_KEY));
-                fixture.store.objects.putIfAbsent(FILE_KEY, ByteBuffer.wrap(corrupt));
+                fixture.objects.delete(List.of(FILE_KEY));
+                fixture.objects.putIfAbsent(FILE_KEY, ByteBuffer.wrap(corrupt));
                 assertThatThrownBy(() -> fixture.read(
                                 view -> countEntries(view.scan(Family.LEDGER, encodeLong(0), encodeLong(-1)))))
                         .cause()
@@ -56,7 +55,7 @@ class IndexFailureTest {
     @Test
     void failedReadIsNotMissEvenIfReaderCatchesExceptions() {
         writeEntries();
-        fixture.store.failsReads = true;
+        fixture.failsReads = true;
         Function<IndexView, Boolean> reader = view -> {
             try {
                 return view.get(Family.LEDGER, KEY) != null;
@@ -65,14 +64,14 @@ class IndexFailureTest {
             }
         };
         assertThatThrownBy(() -> fixture.read(reader)).hasCauseInstanceOf(StorageException.class);
-        fixture.store.failsReads = false;
+        fixture.failsReads = false;
         assertThat(fixture.read(reader)).isTrue();
     }
 
     @Test
     void reportsMissingFileThatIsStillInUse() {
         writeEntries();
-        fixture.store.delete(List.of(FILE_KEY));
+        fixture.objects.delete(List.of(FILE_KEY));
         assertThatThrownBy(() -> fixture.get(Family.LEDGER, KEY))
                 .cause()
                 .isInstanceOf(MissingObjectException.class)
@@ -81,11 +80,11 @@ class IndexFailureTest {
 
     @Test
     void retriesFailedMerge() {
-        fixture.store.failsReads = true;
+        fixture.failsReads = true;
         writeEntries();
         writeEntries();
         assertThat(fixture.index.getManifest().getRunsCount()).isEqualTo(2);
-        fixture.store.failsReads = false;
+        fixture.failsReads = false;
         fixture.environment.runFor(Duration.ofMinutes(1));
         assertThat(fixture.index.getManifest().getRunsCount()).isEqualTo(1);
     }
@@ -95,7 +94,7 @@ class IndexFailureTest {
         fixture.put(Family.LEDGER, KEY, KEY);
         fixture.writer.freezeMemoryTable();
         CompletableFuture<Void> flush = fixture.writer.flushFrozenTable();
-        fixture.environment.runUntil(() -> !fixture.store.keys.isEmpty(), Duration.ofSeconds(1));
+        fixture.environment.runUntil(() -> !fixture.listKeys().isEmpty(), Duration.ofSeconds(1));
         assertThat(fixture.writer.getLiveFiles()).containsExactly("index/0/0");
         fixture.writer.close();
         assertThatThrownBy(() -> fixture.environment.await(flush)).hasCauseInstanceOf(StorageException.class);

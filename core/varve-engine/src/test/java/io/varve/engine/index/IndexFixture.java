@@ -4,24 +4,41 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
-import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.Operation;
+import io.varve.storage.ListPage;
+import io.varve.storage.memory.MemoryObjectStore;
+import io.varve.testkit.FaultRules;
+import io.varve.testkit.StoreConnection;
+import io.varve.testkit.StoreRequest;
+import io.varve.testkit.Testbed;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
-/** A leader's index on a {@link FaultInjectingStore}. */
+/** A leader's index on a virtual store. */
 final class IndexFixture {
     static final String SHARD_PREFIX = "shards/7/";
 
+    /** Below the minimum hedge delay, so that request counts are exact. A write takes twice as long. */
+    static final long LATENCY_NANOS = 1_000_000;
+
     final VirtualEnvironment environment;
-    final FaultInjectingStore store;
+    final MemoryObjectStore objects;
+    final StoreConnection store;
     final StoreClient client;
     IndexCache cache;
     Index index;
     IndexWriter writer;
+    double faultProbability;
+    long jitterNanos;
+    boolean failsReads;
 
     private final IndexOptions options;
     private int epoch;
@@ -29,7 +46,11 @@ final class IndexFixture {
     IndexFixture(long seed, IndexOptions options, long cacheBytes) {
         this.options = options;
         environment = new VirtualEnvironment(seed);
-        store = new FaultInjectingStore(environment);
+        Testbed testbed = Testbed.create(
+                environment, request -> sampleLatencyNanos() + (request.isCreation() ? sampleLatencyNanos() : 0));
+        objects = testbed.store().getObjects();
+        store = testbed.connectStore("leader");
+        addFaultRules(testbed.store().getFaults());
         client = new StoreClient(store, new ObjectFormat(1), environment);
         cache = new IndexCache(cacheBytes, environment);
         index = new Index(client, cache, SHARD_PREFIX, IndexManifest.getDefaultInstance());
@@ -68,12 +89,37 @@ final class IndexFixture {
     /** Deletes the files that are not live, and returns their relative keys. */
     List<String> deleteDeadFiles() {
         Set<String> liveFiles = writer.getLiveFiles();
-        List<String> deadFiles = store.keys.stream()
+        List<String> deadFiles = listKeys().stream()
                 .map(key -> key.substring(SHARD_PREFIX.length()))
                 .filter(file -> !liveFiles.contains(file))
                 .toList();
-        deadFiles.forEach(file -> store.delete(List.of(SHARD_PREFIX + file)));
+        deadFiles.forEach(file -> objects.delete(List.of(SHARD_PREFIX + file)));
         return deadFiles;
+    }
+
+    List<String> listKeys() {
+        List<String> keys = new ArrayList<>();
+        String continuation = null;
+        do {
+            ListPage page = objects.list(SHARD_PREFIX, continuation).join();
+            page.entries().forEach(entry -> keys.add(entry.key()));
+            continuation = page.continuation();
+        } while (continuation != null);
+        return keys;
+    }
+
+    private long sampleLatencyNanos() {
+        return LATENCY_NANOS + environment.getRandom().nextLong(jitterNanos + 1);
+    }
+
+    private void addFaultRules(FaultRules<StoreRequest, FaultKind> faults) {
+        Predicate<StoreRequest> isRead = request -> request.operation() == Operation.GET;
+        Predicate<StoreRequest> isSampled = request -> environment.getRandom().nextDouble() < faultProbability;
+        faults.addRule(FaultKind.OUTAGE, request -> 0, isRead.and(request -> failsReads));
+        for (FaultKind kind : List.of(FaultKind.INTERNAL_ERROR, FaultKind.CORRUPT_READ, FaultKind.TRUNCATED_READ)) {
+            faults.addRule(kind, request -> 0, isRead.and(isSampled));
+        }
+        faults.addRule(FaultKind.REPLY_LOST, request -> 0, isSampled.and(StoreRequest::isCreation));
     }
 
     static byte[] encodeLong(long number) {

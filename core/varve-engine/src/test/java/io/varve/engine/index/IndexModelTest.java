@@ -74,8 +74,8 @@ class IndexModelTest {
         Simulation(long seed) {
             IndexOptions options = seed % 2 == 0 ? IndexOptions.TINY : new IndexOptions(700, 1500, 3);
             fixture = new IndexFixture(seed, options, CACHE_SIZES[(int) (seed % CACHE_SIZES.length)]);
-            fixture.store.faultProbability = 0.005;
-            fixture.store.jitterNanos = 5 * FaultInjectingStore.LATENCY_NANOS;
+            fixture.faultProbability = 0.005;
+            fixture.jitterNanos = 5 * IndexFixture.LATENCY_NANOS;
             random = new SplittableRandom(seed).split();
         }
 
@@ -97,14 +97,14 @@ class IndexModelTest {
                     assertThat(fixture.writer.getLiveFiles()).noneMatch(deletedFiles::contains);
                     deletedFiles.addAll(fixture.deleteDeadFiles());
                 }
-                fixture.environment.runFor(Duration.ofNanos(random.nextLong(2 * FaultInjectingStore.LATENCY_NANOS)));
+                fixture.environment.runFor(Duration.ofNanos(random.nextLong(2 * IndexFixture.LATENCY_NANOS)));
             }
             reads.forEach(fixture.environment::await);
             verifyStoredState();
             return new Trace(
                     fixture.index.getManifest(),
-                    fixture.store.readCount,
-                    fixture.store.writeCount,
+                    fixture.store.usage.readCount,
+                    fixture.store.usage.writeCount,
                     fixture.environment.nanoTime());
         }
 

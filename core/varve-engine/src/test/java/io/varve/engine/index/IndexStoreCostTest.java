@@ -29,7 +29,7 @@ class IndexStoreCostTest {
         Family.ALL.forEach(family -> fixture.put(family, MIN_KEY, VALUE));
         fixture.flushAndMerge();
         fixture.flushAndMerge();
-        assertThat(fixture.store.writeCount).isEqualTo(1);
+        assertThat(fixture.store.usage.writeCount).isEqualTo(1);
     }
 
     @Test
@@ -54,10 +54,10 @@ class IndexStoreCostTest {
     void warmUpLoadsOnlyNewestLedgerFilters() {
         writeRuns(Family.LEDGER, 40, 500, number -> 1_000_000 - 2 * number);
         fixture.failOver();
-        fixture.store.readCount = 0;
+        fixture.store.usage.readCount = 0;
         fixture.environment.await(fixture.index.warmCache());
         assertThat(fixture.get(Family.LEDGER, encodeLong(960_101))).isEmpty();
-        assertThat(fixture.store.readCount).isEqualTo(4);
+        assertThat(fixture.store.usage.readCount).isEqualTo(4);
     }
 
     @Test
@@ -65,9 +65,9 @@ class IndexStoreCostTest {
         writeRuns(Family.DATABASES, 23, 500, number -> random.nextLong());
         fixture.failOver();
         fixture.environment.await(fixture.index.warmCache());
-        fixture.store.readCount = 0;
+        fixture.store.usage.readCount = 0;
         fixture.environment.await(fixture.index.warmCache());
-        assertThat(fixture.store.readCount).isZero();
+        assertThat(fixture.store.usage.readCount).isZero();
     }
 
     @Test
@@ -84,7 +84,7 @@ class IndexStoreCostTest {
                             .isEqualTo(400));
             return true;
         });
-        assertThat(fixture.environment.nanoTime() - startNanos).isEqualTo(2 * FaultInjectingStore.LATENCY_NANOS);
+        assertThat(fixture.environment.nanoTime() - startNanos).isEqualTo(2 * IndexFixture.LATENCY_NANOS);
     }
 
     @Test
@@ -102,7 +102,7 @@ class IndexStoreCostTest {
                         countEntries(view.scan(Family.BLOCKS, encodeLong(100L * index), encodeLong(100L * index + 1))))
                 .sum());
         for (int flushCount = 0; flushCount < 20 && !read.isDone(); flushCount++) {
-            uncached.environment.runFor(Duration.ofNanos(4 * FaultInjectingStore.LATENCY_NANOS));
+            uncached.environment.runFor(Duration.ofNanos(4 * IndexFixture.LATENCY_NANOS));
             flush.run();
         }
 
@@ -117,24 +117,24 @@ class IndexStoreCostTest {
                 .limit(50)
                 .toList()
                 .forEach(read -> assertThat(fixture.environment.await(read)).isTrue());
-        assertThat(fixture.store.readCount).isEqualTo(2);
+        assertThat(fixture.store.usage.readCount).isEqualTo(2);
     }
 
     @Test
     void mergesMoveDisjointSectionsWithoutRewriting() {
         writeRuns(Family.LEDGER, 16, 500, number -> 1_000_000 - number);
         assertThat(fixture.index.getManifest().getRunsCount()).isEqualTo(1);
-        assertThat(fixture.store.writeCount).isEqualTo(16);
+        assertThat(fixture.store.usage.writeCount).isEqualTo(16);
     }
 
     @Test
     void mergesBoundRunCountFileSizeAndWriteAmplification() {
         writeRuns(Family.IDEMPOTENCY_KEYS, 1, 200, number -> random.nextLong());
-        long flushBytes = fixture.store.writtenBytes;
+        long flushBytes = fixture.store.usage.writtenBytes;
         writeRuns(Family.IDEMPOTENCY_KEYS, 254, 200, number -> random.nextLong());
         assertThat(fixture.index.getManifest().getRunsCount()).isLessThanOrEqualTo(12);
-        assertThat(fixture.store.maxObjectSize).isLessThan(2 * OPTIONS.fileBytes());
-        assertThat(fixture.store.writtenBytes).isLessThan(4 * 255 * flushBytes);
+        assertThat(fixture.store.usage.maxObjectSize).isLessThan(2 * OPTIONS.fileBytes());
+        assertThat(fixture.store.usage.writtenBytes).isLessThan(4 * 255 * flushBytes);
     }
 
     @Test
@@ -166,8 +166,8 @@ class IndexStoreCostTest {
         int entryCount =
                 fixture.read(view -> countEntries(view.scanAbove(Family.REMOVED_BLOCKS, MIN_KEY, MAX_KEY, 19_990)));
         assertThat(entryCount).isEqualTo(10);
-        assertThat(fixture.store.readCount).isEqualTo(2);
-        assertThat(fixture.store.readBytes).isLessThan(fixture.store.writtenBytes / 20);
+        assertThat(fixture.store.usage.readCount).isEqualTo(2);
+        assertThat(fixture.store.usage.readBytes).isLessThan(fixture.store.usage.writtenBytes / 20);
     }
 
     @Test

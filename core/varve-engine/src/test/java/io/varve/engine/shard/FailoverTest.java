@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.protocol.runtime.Futures;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
@@ -13,6 +12,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

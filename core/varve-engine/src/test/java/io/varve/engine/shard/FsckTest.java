@@ -8,6 +8,7 @@ import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.DropDatabase;
+import io.varve.testkit.StoreConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +73,7 @@ class FsckTest {
     void findsNothingWhenTheLeaderReclaimsObjectsDuringTheCheck(String heldRequests) {
         leader.execute(fixture.newCommit("first"));
         fixture.environment.runFor(Duration.ofSeconds(2));
-        ScriptedStore connection = new ScriptedStore(fixture.store, fixture.environment);
+        StoreConnection connection = fixture.connectStore();
         connection.holdRequests(heldRequests);
         CompletableFuture<FsckReport> check = Fsck.checkStore(connection, fixture.environment);
         for (int index = 0; index < 20; index++) {
@@ -93,7 +94,7 @@ class FsckTest {
         leader.execute(fixture.newCommit("first"));
         fixture.environment.runFor(Duration.ofSeconds(10));
         String key = leader.locateFirstBlock();
-        ScriptedStore connection = new ScriptedStore(fixture.store, fixture.environment);
+        StoreConnection connection = fixture.connectStore();
         connection.holdRequests("get " + key);
         CompletableFuture<FsckReport> check = Fsck.checkStore(connection, fixture.environment);
         fixture.environment.runFor(Duration.ofSeconds(2));

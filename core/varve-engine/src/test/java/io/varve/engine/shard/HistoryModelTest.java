@@ -36,6 +36,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.Restore;
 import io.varve.protocol.v1.TableChange;
+import io.varve.testkit.StoreConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -114,9 +115,7 @@ class HistoryModelTest {
             case 3, 4, 5, 6 -> toggleTag(model);
             case 7, 8 -> expireVersions(model);
             case 9 -> replaceLeader();
-            case 10 ->
-                concurrentChecks.add(
-                        Fsck.checkStore(new ScriptedStore(fixture.store, fixture.environment), fixture.environment));
+            case 10 -> concurrentChecks.add(Fsck.checkStore(fixture.connectStore(), fixture.environment));
             case 11 -> new HistoryVerifier(fixture, leader::execute, model).verifyDatabase();
             case 12 -> {
                 if (random.nextInt(3) == 0) {
@@ -246,7 +245,7 @@ class HistoryModelTest {
 
     /** The writes and deletions of the old leader land up to a minute late. */
     private void replaceLeader() {
-        ScriptedStore connection = leader.connection;
+        StoreConnection connection = leader.connection;
         connection.holdRequests("(put|delete) .*");
         fixture.environment.schedule(TimeUnit.SECONDS.toNanos(random.nextInt(1, 60)), connection::releaseRequests);
         leader = fixture.startLeader();

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.fsck.Fsck;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
+import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

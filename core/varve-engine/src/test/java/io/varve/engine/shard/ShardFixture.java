@@ -13,7 +13,6 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
@@ -29,12 +28,15 @@ import io.varve.protocol.v1.TableChange;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
-import io.varve.storage.memory.MemoryObjectStore;
+import io.varve.testkit.StoreConnection;
+import io.varve.testkit.Testbed;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One shard on a memory store in virtual time, with any number of processes. */
 final class ShardFixture {
@@ -42,7 +44,8 @@ final class ShardFixture {
     static final String TABLE = "events";
 
     final VirtualEnvironment environment;
-    final ObjectStore store = new MemoryObjectStore();
+    final ObjectStore store;
+    private final Testbed testbed;
 
     private final EngineOptions options;
     private final ObjectFormat format;
@@ -51,9 +54,17 @@ final class ShardFixture {
     ShardFixture(long seed, EngineOptions options) {
         this.environment = new VirtualEnvironment(seed);
         this.options = options;
+        testbed = Testbed.create(
+                environment,
+                request -> TimeUnit.MILLISECONDS.toNanos(environment.getRandom().nextInt(10, 60)));
+        store = testbed.store().getObjects();
         this.format = environment
                 .await(ClusterIdentity.readOrCreate(store, environment, 1))
                 .format();
+    }
+
+    StoreConnection connectStore() {
+        return testbed.connectStore("process");
     }
 
     TestNode startNode() {
@@ -117,7 +128,7 @@ final class ShardFixture {
 
     /** One process. */
     final class TestNode implements ShardListener {
-        final ScriptedStore connection = new ScriptedStore(store, environment);
+        final StoreConnection connection = connectStore();
         final Shard shard;
         TestNode standby;
 

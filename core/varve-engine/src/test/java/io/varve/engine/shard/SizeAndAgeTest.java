@@ -13,6 +13,7 @@ import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.testkit.StoreConnection;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -153,7 +154,7 @@ class SizeAndAgeTest {
     void fsckReadsAdjacentBlocksTogether() {
         int blockCount = 20_000;
         executeMutations(fixture, fixture.startLeaderWithDatabase(), blockCount, index -> fixture.newCommit("block"));
-        ScriptedStore connection = fixture.startNode().connection;
+        StoreConnection connection = fixture.startNode().connection;
 
         FsckReport report = fixture.environment.await(Fsck.checkStore(connection, fixture.environment));
 

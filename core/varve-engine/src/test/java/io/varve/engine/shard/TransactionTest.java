@@ -6,7 +6,6 @@ import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Limits;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.DropDatabase;
@@ -14,6 +13,8 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RollbackTransaction;
+import io.varve.testkit.StoreConnection;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -200,7 +201,7 @@ class TransactionTest {
     private record StoreCost(double requestCount, double logAndDataBytes, double indexBytes) {}
 
     private StoreCost measureThousandBatches(int firstIndex) {
-        ScriptedStore store = leader.connection;
+        StoreConnection store = leader.connection;
         long startRequestCount = store.getRequestCount();
         long startBytes = store.getByteCount();
         long startIndexBytes = store.getIndexByteCount();

@@ -2,9 +2,9 @@ package io.varve.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

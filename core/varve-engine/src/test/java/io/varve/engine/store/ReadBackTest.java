@@ -2,10 +2,11 @@ package io.varve.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.testkit.InterceptedStore;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;

@@ -2,10 +2,10 @@ package io.varve.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StorageException;
 import io.varve.storage.memory.MemoryObjectStore;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

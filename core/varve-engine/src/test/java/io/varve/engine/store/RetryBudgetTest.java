@@ -2,8 +2,9 @@ package io.varve.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.storage.WriteResult;
+import io.varve.testkit.InterceptedStore;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

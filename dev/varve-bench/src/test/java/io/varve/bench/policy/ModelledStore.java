@@ -1,6 +1,5 @@
 package io.varve.bench.policy;
 
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
@@ -9,6 +8,7 @@ import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.testkit.VirtualEnvironment;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -6,6 +6,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import com.google.common.base.Throwables;
+import io.varve.testkit.Trace;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -17,17 +18,16 @@ import org.slf4j.helpers.MessageFormatter;
  * its task, so a log message is often the only evidence of a defect.
  */
 final class LogInterceptor extends TurboFilter {
-    private static final ThreadLocal<@Nullable Trace> TRACE = new ThreadLocal<>();
-
     /** Injected faults cause only cancellations and Varve's own exception types. */
     private static final Pattern JDK_EXCEPTION = Pattern.compile("\\bjava\\.[\\w.]+(?<!Cancellation)(Exception|Error)");
 
-    static {
-        ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new LogInterceptor());
-    }
+    private static boolean isInstalled;
 
-    static void setTrace(@Nullable Trace trace) {
-        TRACE.set(trace);
+    static synchronized void installOnce() {
+        if (!isInstalled) {
+            ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new LogInterceptor());
+            isInstalled = true;
+        }
     }
 
     @Override
@@ -38,7 +38,7 @@ final class LogInterceptor extends TurboFilter {
             @Nullable String format,
             Object @Nullable [] arguments,
             @Nullable Throwable error) {
-        Trace trace = TRACE.get();
+        Trace trace = Trace.getCurrent();
         if (trace == null || format == null || !logger.getName().startsWith("io.varve.")) {
             return FilterReply.NEUTRAL;
         }

@@ -6,6 +6,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
+import io.varve.testkit.Trace;
 import java.util.concurrent.CompletableFuture;
 
 /** Checks that a commit refused for overload has no effect (R11). A client's re-send would hide one from the history. */

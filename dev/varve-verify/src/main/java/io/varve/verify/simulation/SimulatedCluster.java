@@ -1,16 +1,27 @@
 package io.varve.verify.simulation;
 
 import io.varve.client.VarveClient;
-import io.varve.protocol.runtime.VirtualEnvironment;
+import io.varve.protocol.runtime.Futures;
+import io.varve.server.Node;
 import io.varve.server.NodeOptions;
+import io.varve.server.NodeRuntime;
 import io.varve.simulator.LatencyModel;
+import io.varve.testkit.SimulatedProcess;
+import io.varve.testkit.Testbed;
+import io.varve.testkit.Trace;
+import io.varve.testkit.VirtualEnvironment;
+import io.varve.testkit.VirtualNetwork;
+import io.varve.testkit.VirtualStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Real nodes and clients with a virtual store, network and clock, all on the calling thread. */
 final class SimulatedCluster {
@@ -20,8 +31,12 @@ final class SimulatedCluster {
     private final VirtualEnvironment environment;
     private final NodeOptions nodeOptions;
     private final Trace trace;
+    private final Testbed testbed;
     private final VirtualStore store;
     private final VirtualNetwork network;
+    private final RefusalInvariant refusalInvariant;
+    private final FailureInvariant failureInvariant;
+    private final Map<SimulatedProcess, Node> nodesByProcess = new HashMap<>();
     private final List<SimulatedProcess> nodes = new ArrayList<>();
     private final Map<String, SimulatedProcess> processesByHost = new TreeMap<>();
 
@@ -33,8 +48,16 @@ final class SimulatedCluster {
         this.environment = environment;
         this.nodeOptions = nodeOptions;
         trace = new Trace(environment::nanoTime, tracePrinter);
-        store = new VirtualStore(environment, trace, storeLatency);
-        network = new VirtualNetwork(environment, trace);
+        testbed = Testbed.create(
+                environment,
+                trace,
+                request -> storeLatency.sampleNanos(request.operation(), 0, 1, environment.getRandom()));
+        store = testbed.store();
+        store.setObserver(new StoreInvariants(store.getObjects(), trace));
+        network = testbed.network();
+        refusalInvariant = new RefusalInvariant(trace);
+        failureInvariant = new FailureInvariant(trace);
+        LogInterceptor.installOnce();
     }
 
     /** Starts a node under a new address. */
@@ -46,19 +69,37 @@ final class SimulatedCluster {
     void restartNodes() {
         for (int index = 0; index < nodes.size(); index++) {
             if (!nodes.get(index).isAlive()) {
-                nodes.set(index, startNode(index));
+                nodesByProcess.remove(nodes.set(index, startNode(index)));
             }
         }
     }
 
+    /** The process exits if the store fails during start-up. */
     private SimulatedProcess startNode(int index) {
         SimulatedProcess process = startProcess("node" + index);
-        process.startNode(store.connect(process), nodeOptions);
+        NodeRuntime runtime = new NodeRuntime(
+                process.getEnvironment(), store.connect(process), network.connect(process), process.getAddress());
+        process.execute(() -> Node.open(runtime, nodeOptions)
+                .whenComplete((node, error) -> process.execute(() -> {
+                    if (error != null) {
+                        LoggerFactory.getLogger(SimulatedCluster.class)
+                                .warn(
+                                        "Start-up failed: {}",
+                                        Futures.unwrapCause(error).toString());
+                        process.kill();
+                        return;
+                    }
+                    nodesByProcess.put(process, node);
+                    process.setShutdownHook(node::shutDown);
+                    network.addListener(
+                            process, refusalInvariant.observeHandler(failureInvariant.observeHandler(node)));
+                    node.joinCluster();
+                })));
         return process;
     }
 
     SimulatedProcess startProcess(String host) {
-        SimulatedProcess process = new SimulatedProcess(host, environment, network, trace);
+        SimulatedProcess process = testbed.startProcess(host);
         processesByHost.put(host, process);
         return process;
     }
@@ -78,6 +119,10 @@ final class SimulatedCluster {
     /** Returns the latest process at each node address. */
     List<SimulatedProcess> getNodes() {
         return nodes;
+    }
+
+    Node getNode(SimulatedProcess process) {
+        return Objects.requireNonNull(nodesByProcess.get(process));
     }
 
     /** Returns the latest process of each host. */

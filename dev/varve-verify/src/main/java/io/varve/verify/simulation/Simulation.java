@@ -4,8 +4,11 @@ import io.varve.client.VarveClient;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.runtime.Futures;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.testkit.Sampler;
+import io.varve.testkit.SimulatedProcess;
+import io.varve.testkit.Trace;
+import io.varve.testkit.VirtualEnvironment;
 import io.varve.verify.check.CheckReport;
 import io.varve.verify.check.Checker;
 import io.varve.verify.history.FinalRead;
@@ -192,7 +195,7 @@ public final class Simulation {
         List<ClusterDescriptor> views = List.of();
         for (int second = 0; second < CONVERGENCE_SECONDS; second++) {
             views = cluster.getNodes().stream()
-                    .map(node -> node.getNode().getStatus().toBuilder()
+                    .map(node -> cluster.getNode(node).getStatus().toBuilder()
                             .clearResponderId()
                             .build())
                     .distinct()

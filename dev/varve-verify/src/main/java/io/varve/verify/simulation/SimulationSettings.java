@@ -6,6 +6,7 @@ import io.varve.engine.shard.EngineOptions;
 import io.varve.server.NodeOptions;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
+import io.varve.testkit.Sampler;
 import io.varve.verify.history.CheckOptions;
 import io.varve.verify.workload.Mix;
 import io.varve.verify.workload.WorkloadOptions;

@@ -15,6 +15,9 @@ import io.varve.simulator.KeyClass;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
 import io.varve.storage.memory.MemoryObjectStore;
+import io.varve.testkit.Message;
+import io.varve.testkit.Trace;
+import io.varve.testkit.VirtualStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +28,7 @@ import java.util.Set;
  * Checks each write and deletion when it takes effect. A broken rule shows here in far more runs than in the history,
  * where a second fault must expose it first.
  */
-final class StoreInvariants {
+final class StoreInvariants implements VirtualStore.Observer {
     private final MemoryObjectStore objects;
     private final Trace trace;
     private final Set<String> rootTokens = new HashSet<>();
@@ -38,7 +41,8 @@ final class StoreInvariants {
         this.trace = trace;
     }
 
-    void checkWrite(String key, StoredObject object) {
+    @Override
+    public void checkWrite(String key, StoredObject object) {
         KeyClass keyClass = KeyClass.classifyKey(key);
         trace.countEvent("written", keyClass);
         if (keyClass != KeyClass.ROOT) {
@@ -50,7 +54,8 @@ final class StoreInvariants {
         checkRoot(key, decodeRoot(key, object));
     }
 
-    void checkDeletion(String key) {
+    @Override
+    public void checkDeletion(String key) {
         if (!exists(key)) {
             return;
         }

@@ -20,6 +20,7 @@ import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Cancellable;
+import io.varve.testkit.MessageFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

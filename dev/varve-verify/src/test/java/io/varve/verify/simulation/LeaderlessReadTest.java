@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.client.Snapshot;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
+import io.varve.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -9,6 +9,8 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.storage.ByteRange;
+import io.varve.testkit.SimulatedProcess;
+import io.varve.testkit.StoreRequest;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -21,6 +21,8 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
+import io.varve.testkit.MessageFault;
+import io.varve.testkit.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -18,6 +18,8 @@ import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
+import io.varve.testkit.MessageFault;
+import io.varve.testkit.SimulatedProcess;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

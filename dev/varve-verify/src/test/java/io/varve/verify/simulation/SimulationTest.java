@@ -3,6 +3,8 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.simulator.FaultKind;
+import io.varve.testkit.MessageFault;
+import io.varve.testkit.Trace;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
-package io.varve.verify.simulation;
+package io.varve.testkit;
 
 /** What the network does to a message. */
-enum MessageFault {
+public enum MessageFault {
     /** The message is lost, and the call times out. */
     DROP,
     /** The message is lost, and the caller sees its connection close after the delay. */

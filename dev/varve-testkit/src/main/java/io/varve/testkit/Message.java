@@ -1,4 +1,4 @@
-package io.varve.verify.simulation;
+package io.varve.testkit;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.MessageOrBuilder;
@@ -8,23 +8,23 @@ import io.varve.protocol.v1.Response;
 import org.jspecify.annotations.Nullable;
 
 /** A request or, if {@code response} is set, the response to it, between the processes at two addresses. */
-record Message(
+public record Message(
         String source,
         String destination,
         Request request,
         @Nullable Response response) {
     private static final int MAX_DESCRIPTION_LENGTH = 400;
 
-    static String formatProto(MessageOrBuilder message) {
+    public static String formatProto(MessageOrBuilder message) {
         return Ascii.truncate(
                 TextFormat.printer().emittingSingleLine(true).printToString(message), MAX_DESCRIPTION_LENGTH, "...");
     }
 
-    boolean involves(String address) {
+    public boolean involves(String address) {
         return source.equals(address) || destination.equals(address);
     }
 
-    boolean isResponse() {
+    public boolean isResponse() {
         return response != null;
     }
 

@@ -1,4 +1,4 @@
-package io.varve.engine.store;
+package io.varve.testkit;
 
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
@@ -11,10 +11,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A memory store whose reads and creations a test overrides. */
-class InterceptedStore implements ObjectStore {
-    final MemoryObjectStore memory = new MemoryObjectStore();
+/** A memory store whose methods a test overrides. */
+public class InterceptedStore implements ObjectStore {
+    public final MemoryObjectStore memory = new MemoryObjectStore();
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
@@ -32,7 +33,7 @@ class InterceptedStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<ListPage> list(String prefix, String continuation) {
+    public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
         return memory.list(prefix, continuation);
     }
 

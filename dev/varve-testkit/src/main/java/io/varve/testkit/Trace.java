@@ -1,4 +1,4 @@
-package io.varve.verify.simulation;
+package io.varve.testkit;
 
 import com.google.common.base.Throwables;
 import java.util.ArrayList;
@@ -14,38 +14,53 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What happened in one run: a digest of all events, coverage counters and violations. */
-final class Trace {
+public final class Trace {
+    private static final ThreadLocal<@Nullable Trace> CURRENT = new ThreadLocal<>();
+
     private final LongSupplier clockNanos;
     private final @Nullable Consumer<String> printer;
     private final Map<String, Long> counters = new HashMap<>();
     private final List<String> violations = new ArrayList<>();
     private String currentProcess = "";
     private long digest;
+    private boolean failsFast;
 
-    Trace(LongSupplier clockNanos, @Nullable Consumer<String> printer) {
+    public Trace(LongSupplier clockNanos, @Nullable Consumer<String> printer) {
         this.clockNanos = clockNanos;
         this.printer = printer;
     }
 
+    /** Returns a trace that throws at the first violation, for a test that does not inspect it. */
+    public static Trace createFailFast(LongSupplier clockNanos) {
+        Trace trace = new Trace(clockNanos, null);
+        trace.failsFast = true;
+        return trace;
+    }
+
+    /** Returns the trace of the task that runs on this thread. */
+    public static @Nullable Trace getCurrent() {
+        return CURRENT.get();
+    }
+
     /** Runs a task of {@code process}. A real process would only log an exception that escapes it. */
-    void runTask(String process, Runnable task) {
+    public void runTask(String process, Runnable task) {
         currentProcess = process;
-        LogInterceptor.setTrace(this);
+        CURRENT.set(this);
         try {
             task.run();
         } catch (RuntimeException | StackOverflowError e) {
             addViolation("UNEXPECTED_EXCEPTION", process + " threw " + Throwables.getStackTraceAsString(e));
         } finally {
-            LogInterceptor.setTrace(null);
+            CURRENT.set(null);
         }
     }
 
-    String getCurrentProcess() {
+    public String getCurrentProcess() {
         return currentProcess;
     }
 
     /** Adds the time and {@code hash} to the digest. {@code description} is evaluated only for printing. */
-    void recordEvent(int hash, Supplier<String> description) {
+    public void recordEvent(int hash, Supplier<String> description) {
         long nowNanos = clockNanos.getAsLong();
         digest = (Long.rotateLeft(digest, 23) + nowNanos + hash) * 0x9E3779B97F4A7C15L;
         if (printer != null) {
@@ -53,37 +68,40 @@ final class Trace {
         }
     }
 
-    void addCount(String counter, long count) {
+    public void addCount(String counter, long count) {
         counters.merge(counter, count, Long::sum);
     }
 
-    void countEvent(String group, Enum<?> event) {
+    public void countEvent(String group, Enum<?> event) {
         addCount(getCounterName(group, event), 1);
     }
 
-    static String getCounterName(String group, Enum<?> event) {
+    public static String getCounterName(String group, Enum<?> event) {
         return group + "." + event.name().toLowerCase(Locale.ROOT);
     }
 
-    long getCount(String counter) {
+    public long getCount(String counter) {
         return counters.getOrDefault(counter, 0L);
     }
 
-    void addViolation(String kind, String message) {
+    public void addViolation(String kind, String message) {
         String violation = kind + ": " + message;
+        if (failsFast) {
+            throw new AssertionError(violation);
+        }
         violations.add(violation);
         recordEvent(kind.hashCode(), () -> "violation " + violation);
     }
 
-    List<String> getViolations() {
+    public List<String> getViolations() {
         return violations;
     }
 
-    SortedMap<String, Long> getCounters() {
+    public SortedMap<String, Long> getCounters() {
         return new TreeMap<>(counters);
     }
 
-    long getDigest() {
+    public long getDigest() {
         return digest;
     }
 }

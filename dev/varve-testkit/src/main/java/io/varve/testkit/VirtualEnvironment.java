@@ -1,7 +1,10 @@
-package io.varve.protocol.runtime;
+package io.varve.testkit;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;

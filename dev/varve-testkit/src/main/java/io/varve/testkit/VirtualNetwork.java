@@ -1,4 +1,4 @@
-package io.varve.verify.simulation;
+package io.varve.testkit;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -6,7 +6,6 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
-import io.varve.protocol.runtime.VirtualEnvironment;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
@@ -20,37 +19,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Carries requests and responses between simulated processes. Messages can overtake each other. */
-final class VirtualNetwork {
+public final class VirtualNetwork {
     private static final long MIN_LATENCY_NANOS = 100_000;
     private static final long MAX_LATENCY_NANOS = 600_000;
 
     private final VirtualEnvironment environment;
     private final Trace trace;
-    private final RefusalInvariant refusalInvariant;
     private final FaultRules<Message, MessageFault> faults;
     private final Map<String, Listener> listenersByAddress = new HashMap<>();
 
     private record Listener(SimulatedProcess process, RequestHandler handler, Set<Consumer<Response>> openCalls) {}
 
-    VirtualNetwork(VirtualEnvironment environment, Trace trace) {
+    public VirtualNetwork(VirtualEnvironment environment, Trace trace) {
         this.environment = environment;
         this.trace = trace;
-        this.refusalInvariant = new RefusalInvariant(trace);
         faults = new FaultRules<>(trace, "message_fault");
     }
 
-    FaultRules<Message, MessageFault> getFaults() {
+    public FaultRules<Message, MessageFault> getFaults() {
         return faults;
     }
 
-    void addListener(SimulatedProcess process, RequestHandler handler) {
-        listenersByAddress.put(
-                process.getAddress(),
-                new Listener(process, refusalInvariant.observeHandler(handler), new LinkedHashSet<>()));
+    public void addListener(SimulatedProcess process, RequestHandler handler) {
+        listenersByAddress.put(process.getAddress(), new Listener(process, handler, new LinkedHashSet<>()));
     }
 
     /** Resets the connections to {@code address}, and refuses new ones. */
-    void removeListener(String address) {
+    public void removeListener(String address) {
         Listener listener = listenersByAddress.remove(address);
         if (listener != null) {
             List.copyOf(listener.openCalls()).forEach(responder -> responder.accept(newResetResponse()));
@@ -58,7 +53,7 @@ final class VirtualNetwork {
         }
     }
 
-    Transport connect(SimulatedProcess sender) {
+    public Transport connect(SimulatedProcess sender) {
         return new Transport() {
             @Override
             public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
@@ -140,7 +135,6 @@ final class VirtualNetwork {
                                     "UNEXPECTED_EXCEPTION",
                                     address + " threw " + Throwables.getStackTraceAsString(error));
                         } else if (listener.openCalls().remove(responder)) {
-                            checkResponse(response);
                             responder.accept(response);
                         }
                     }));
@@ -153,22 +147,6 @@ final class VirtualNetwork {
             transmitMessage(
                     new Message(address, sender.getAddress(), request, reported),
                     () -> sender.execute(() -> result.complete(reported)));
-        }
-
-        private void checkResponse(Response response) {
-            if (!response.hasFailure()) {
-                return;
-            }
-            FailureCode code = response.getFailure().getCode();
-            trace.countEvent("failure", code);
-            // Faults damage reads in transit, but never remove an object.
-            boolean mayBeDamaged =
-                    trace.getCount("store_fault.corrupt_read") + trace.getCount("store_fault.truncated_read") > 0
-                            && !response.getFailure().getMessage().endsWith("does not exist");
-            if (code == FailureCode.INTERNAL || (code == FailureCode.CORRUPT_DATA && !mayBeDamaged)) {
-                trace.addViolation(
-                        code.name(), new Message(address, sender.getAddress(), request, response).toString());
-            }
         }
     }
 }

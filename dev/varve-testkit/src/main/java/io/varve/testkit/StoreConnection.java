@@ -1,0 +1,137 @@
+package io.varve.testkit;
+
+import io.varve.protocol.runtime.Futures;
+import io.varve.simulator.Operation;
+import io.varve.storage.ByteRange;
+import io.varve.storage.DeleteResult;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One process's connection to a {@link VirtualStore}, with hooks that count, delay, hold or misreport its requests. */
+public final class StoreConnection implements ObjectStore {
+    public final StoreUsage usage = new StoreUsage();
+
+    private final VirtualStore store;
+    private final SimulatedProcess process;
+    private final List<Runnable> heldRequests = new ArrayList<>();
+    private @Nullable Pattern heldPattern;
+    private UnaryOperator<WriteResult> replyMapper = UnaryOperator.identity();
+    private ToLongFunction<StoreRequest> latencyNanos;
+
+    StoreConnection(VirtualStore store, SimulatedProcess process, ToLongFunction<StoreRequest> latencyNanos) {
+        this.store = store;
+        this.process = process;
+        this.latencyNanos = latencyNanos;
+    }
+
+    /** Holds the requests whose description, such as {@code put shards/0/root}, matches {@code regex}. */
+    public void holdRequests(String regex) {
+        heldPattern = Pattern.compile(regex);
+    }
+
+    public void releaseRequests() {
+        heldPattern = null;
+        heldRequests.forEach(process::execute);
+        heldRequests.clear();
+    }
+
+    /** Makes elapsed virtual time count sequential round trips. */
+    public void setFixedLatency(Duration latency) {
+        latencyNanos = request -> latency.toNanos();
+    }
+
+    public void mapWriteReplies(UnaryOperator<WriteResult> mapper) {
+        replyMapper = mapper;
+    }
+
+    /** Returns the bytes of all created objects and all reads. */
+    public long getByteCount() {
+        return usage.readBytes + usage.writtenBytes;
+    }
+
+    public long getIndexByteCount() {
+        return usage.indexBytes;
+    }
+
+    public int getRequestCount() {
+        return Math.toIntExact(usage.requestCount);
+    }
+
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        usage.readCount++;
+        return store.readObject(this, key, range).thenApply(stored -> {
+            stored.ifPresent(object -> usage.recordReadBytes(key, object.bytes().remaining()));
+            return stored;
+        });
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        usage.recordWrite(key, bytes.remaining());
+        return store.writeObject(
+                this,
+                key,
+                bytes,
+                true,
+                () -> store.getObjects().putIfAbsent(key, bytes).thenApply(replyMapper));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return store.writeObject(
+                this,
+                key,
+                bytes,
+                false,
+                () -> store.getObjects().compareAndSwap(key, token, bytes).thenApply(replyMapper));
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+        return store.listObjects(this, prefix, continuation);
+    }
+
+    @Override
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        return store.deleteObjects(this, keys);
+    }
+
+    @Override
+    public void close() {}
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    long sampleLatencyNanos(StoreRequest request) {
+        return latencyNanos.applyAsLong(request);
+    }
+
+    <T> CompletableFuture<T> runUnlessHeld(Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+        usage.requestCount++;
+        if (heldPattern == null
+                || !heldPattern
+                        .matcher(operation.name().toLowerCase(Locale.ROOT) + " " + key)
+                        .matches()) {
+            return request.get();
+        }
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        heldRequests.add(() -> Futures.propagateResult(request.get(), reply));
+        return reply;
+    }
+}
