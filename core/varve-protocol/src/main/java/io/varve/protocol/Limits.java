@@ -25,6 +25,11 @@ public final class Limits {
     /** Counts the content of all blocks that a request carries. */
     public static final int MAX_UNCOMPRESSED_REQUEST_BYTES = 1 << 30;
 
+    /** Counts nested messages and strings. A commit at all its other limits has fewer. */
+    public static final int MAX_REQUEST_ELEMENTS = 120_000;
+
+    public static final int MAX_REQUEST_FIELDS = 1_000_000;
+    public static final int MAX_REQUESTS_PER_BATCH = 10_000;
     public static final int DEFAULT_TIMEOUT_MILLIS = 60_000;
     public static final int MAX_TAGS_PER_DATABASE = 10_000;
     public static final int MAX_WATCH_WAIT_MILLIS = 20_000;

@@ -3,6 +3,7 @@ package io.varve.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.varve.engine.flow.FlowControl;
 import io.varve.protocol.Failures;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.SystemEnvironment;
@@ -17,8 +18,8 @@ import io.varve.server.http.HttpServer;
 import io.varve.server.http.JsonApi;
 import io.varve.server.monitoring.NodeMonitor;
 import io.varve.server.rpc.GuardedHandler;
-import io.varve.server.rpc.ResponseBudget;
 import io.varve.server.rpc.RpcServer;
+import io.varve.server.rpc.UnreadResponses;
 import io.varve.server.security.Authorizer;
 import io.varve.server.security.SecurityConfig;
 import io.varve.server.security.ServerSecurity;
@@ -35,6 +36,7 @@ public final class NodeServer implements AutoCloseable {
     private final SystemEnvironment controlEnvironment = new SystemEnvironment("varve-control", 1, 1);
     private final NodeMonitor monitor = new NodeMonitor();
     private final GuardedHandler handler = new GuardedHandler(this::handleRequest, monitor.getResponseListener());
+    private final FlowControl flowControl;
     private final GrpcTransport dataTransport;
     private final GrpcTransport controlTransport;
     private ServerSecurity security = ServerSecurity.DISABLED;
@@ -44,7 +46,8 @@ public final class NodeServer implements AutoCloseable {
     private volatile String address = "";
     private volatile String httpAddress = "";
 
-    private NodeServer(Credentials peerCredentials) {
+    private NodeServer(Credentials peerCredentials, NodeOptions options) {
+        flowControl = new FlowControl(environment, options.getMemoryPoolBytes());
         dataTransport = GrpcTransport.forPeer(peerCredentials);
         controlTransport = GrpcTransport.forPeer(peerCredentials);
     }
@@ -64,9 +67,9 @@ public final class NodeServer implements AutoCloseable {
             ObjectStore store, NodeAddresses addresses, SecurityConfig securityConfig, NodeOptions options) {
         securityConfig.checkListenAddress(addresses.rpc());
         securityConfig.checkListenAddress(addresses.http());
-        NodeServer server = new NodeServer(securityConfig.peerCredentials());
+        NodeServer server = new NodeServer(securityConfig.peerCredentials(), options);
         try {
-            server.bindAddresses(addresses, securityConfig, new ResponseBudget(options.pendingRequestBytes()));
+            server.bindAddresses(addresses, securityConfig);
             if (!securityConfig.peerCredentials().equals(Credentials.NONE)) {
                 server.verifyOwnCredentials();
             }
@@ -78,26 +81,28 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
-    private synchronized void bindAddresses(
-            NodeAddresses addresses, SecurityConfig securityConfig, ResponseBudget budget) {
-        monitor.observeResponseBudget(budget);
+    private synchronized void bindAddresses(NodeAddresses addresses, SecurityConfig securityConfig) {
+        UnreadResponses unreadResponses = new UnreadResponses(flowControl.memoryPool());
+        monitor.observeMemory(flowControl.memoryPool(), unreadResponses);
         security = ServerSecurity.open(securityConfig);
-        rpcServer = RpcServer.start(addresses.rpc(), handler, security, budget);
+        rpcServer = RpcServer.start(addresses.rpc(), handler, security, flowControl, unreadResponses);
         address = addresses.formatRpcAddress(rpcServer.getPort());
-        httpServer =
-                HttpServer.start(addresses.http(), addresses.getHttpHost(), createRoutes(budget), security, budget);
+        httpServer = HttpServer.start(
+                addresses.http(),
+                addresses.getHttpHost(),
+                createRoutes(),
+                security,
+                flowControl.memoryPool(),
+                unreadResponses);
         httpAddress = addresses.formatHttpAddress(httpServer.getPort());
     }
 
-    private HttpRoutes createRoutes(ResponseBudget budget) {
+    private HttpRoutes createRoutes() {
         HttpRoutes routes = new HttpRoutes();
         Authorizer authorizer = new Authorizer(handler);
-        new JsonApi(
-                        authorizer,
-                        environment.getBackgroundExecutor(),
-                        read -> handler.reportRefusal(read, budget.getRefusal()))
+        new JsonApi(authorizer, flowControl, read -> handler.reportFailure(read, UnreadResponses.SHED_RESPONSE))
                 .addRoutes(routes);
-        monitor.addRoutes(routes, environment.getBackgroundExecutor());
+        monitor.addRoutes(routes);
         return routes;
     }
 
@@ -128,7 +133,7 @@ public final class NodeServer implements AutoCloseable {
                 httpAddress,
                 ProcessHandle.current().pid(),
                 WarmUp::startOnce);
-        Node openedNode = Startup.awaitResult(Node.open(runtime, options));
+        Node openedNode = Startup.awaitResult(Node.open(runtime, options, flowControl));
         node = openedNode;
         monitor.startSampling(openedNode);
         Startup.awaitResult(openedNode.joinCluster());

@@ -11,7 +11,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.varve.engine.flow.FlowControl;
 import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
@@ -23,8 +25,8 @@ import io.varve.server.http.HttpReply;
 import io.varve.server.http.HttpRoutes;
 import io.varve.server.http.HttpServer;
 import io.varve.server.rpc.GuardedHandler;
-import io.varve.server.rpc.ResponseBudget;
 import io.varve.server.rpc.RpcServer;
+import io.varve.server.rpc.UnreadResponses;
 import io.varve.server.security.ServerSecurity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -55,7 +57,11 @@ class StalledReaderTest {
             .setBlockContent(BlockContent.newBuilder().setData(ByteString.copyFrom(new byte[128 << 10])))
             .build();
 
-    private final ResponseBudget budget = new ResponseBudget(BUDGET_BYTES);
+    @AutoClose
+    private final SystemEnvironment environment = new SystemEnvironment("test", 1, 1);
+
+    private final FlowControl flowControl = new FlowControl(environment, BUDGET_BYTES * 8L / 5);
+    private final UnreadResponses budget = new UnreadResponses(flowControl.memoryPool());
     private final AtomicInteger readCount = new AtomicInteger();
 
     @AutoClose
@@ -71,6 +77,7 @@ class StalledReaderTest {
                     request -> CompletableFuture.completedFuture(request.hasWatch() ? PAGE : BLOCK),
                     (request, response, nanos) -> readCount.addAndGet(response.hasFailure() ? 0 : 1)),
             ServerSecurity.DISABLED,
+            flowControl,
             budget);
 
     @Test
@@ -106,7 +113,8 @@ class StalledReaderTest {
             return CompletableFuture.completedFuture(
                     new HttpReply(200, "text/plain", UnsafeByteOperations.unsafeWrap(new byte[BUDGET_BYTES])));
         });
-        try (HttpServer httpServer = HttpServer.start(ANY_PORT, "localhost", routes, ServerSecurity.DISABLED, budget)) {
+        try (HttpServer httpServer = HttpServer.start(
+                ANY_PORT, "localhost", routes, ServerSecurity.DISABLED, flowControl.memoryPool(), budget)) {
             connections
                     .register(new Socket(ANY_PORT.getAddress(), httpServer.getPort()))
                     .getOutputStream()

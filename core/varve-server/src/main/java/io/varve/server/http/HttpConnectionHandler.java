@@ -14,16 +14,18 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.protocol.Failures;
 import io.varve.server.http.HttpAdmission.AdmittedRequest;
 import io.varve.server.routing.ErrorResponses;
-import io.varve.server.rpc.ResponseBudget;
+import io.varve.server.rpc.UnreadResponses;
+import io.varve.server.security.Grant;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,10 +42,11 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     private static final long LINGER_SECONDS = 5;
 
     private final HttpAdmission admission;
-    private final Semaphore freeBytes;
-    private final ResponseBudget responseBudget;
+    private final ConnectionTable connections;
+    private final MemoryPool memoryPool;
+    private final UnreadResponses unreadResponses;
     private final ByteString.Output body = ByteString.newOutput();
-    private MemoryReservation reservation;
+    private HttpMemory memory;
     /** The request whose body is arriving. */
     private @Nullable AdmittedRequest admitted;
 
@@ -51,11 +54,16 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     private boolean isKeepAlive;
     private boolean isRefused;
 
-    HttpConnectionHandler(HttpAdmission admission, Semaphore freeBytes, ResponseBudget responseBudget) {
-        this.responseBudget = responseBudget;
+    HttpConnectionHandler(
+            HttpAdmission admission,
+            ConnectionTable connections,
+            MemoryPool memoryPool,
+            UnreadResponses unreadResponses) {
         this.admission = admission;
-        this.freeBytes = freeBytes;
-        reservation = new MemoryReservation(freeBytes, responseBudget);
+        this.connections = connections;
+        this.memoryPool = memoryPool;
+        this.unreadResponses = unreadResponses;
+        memory = new HttpMemory(memoryPool, Grant.NONE);
     }
 
     @Override
@@ -69,7 +77,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
         // A dispatched request keeps its memory until its handler completes.
         if (admitted != null) {
             admitted = null;
-            reservation.releaseBytes();
+            memory.release();
         }
     }
 
@@ -96,7 +104,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
                 startRequest(context, request);
             }
             if (message instanceof HttpContent content) {
-                checkBodySize((long) body.size() + content.content().readableBytes());
+                reserveBody((long) body.size() + content.content().readableBytes());
                 content.content().readBytes(body, content.content().readableBytes());
             }
             if (message instanceof LastHttpContent) {
@@ -110,33 +118,38 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     private void startRequest(ChannelHandlerContext context, HttpRequest request) throws HttpRefusalException {
         restartTimeout(context);
         isKeepAlive = HttpUtil.isKeepAlive(request);
-        reservation = new MemoryReservation(freeBytes, responseBudget);
+
         InetSocketAddress localAddress = (InetSocketAddress) context.channel().localAddress();
         admitted = admission.admitRequest(request, localAddress.getAddress().isLoopbackAddress());
-        long size =
-                HttpUtil.isTransferEncodingChunked(request) ? MAX_BODY_BYTES : HttpUtil.getContentLength(request, 0L);
-        checkBodySize(size);
-        if (!reservation.tryReserveBytes(size)) {
-            throw new HttpRefusalException(MemoryReservation.OVERLOADED);
+        Grant grant = admitted.grant();
+        memory = new HttpMemory(memoryPool, grant);
+        if (!grant.equals(Grant.NONE) && !connections.tryStartRequest(context.channel(), grant.name())) {
+            throw new HttpRefusalException(HttpReply.ofResponse(Failures.newOverloadResponse(
+                    "Token '" + grant.name() + "' has too many HTTP requests in progress")));
         }
+        reserveBody(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
-    private static void checkBodySize(long size) throws HttpRefusalException {
+    private void reserveBody(long size) throws HttpRefusalException {
         if (size > MAX_BODY_BYTES) {
             throw new HttpRefusalException(
                     413, "The body has at least " + size + " bytes; the limit is " + MAX_BODY_BYTES);
+        }
+        if (!memory.tryReserveBody(size)) {
+            throw new HttpRefusalException(HttpReply.ofResponse(MemoryPool.EXHAUSTED_RESPONSE));
         }
     }
 
     /** Discards further input and lets the client close, because a reset could destroy the reply in transit. */
     private void refuseRequest(ChannelHandlerContext context, HttpReply reply) {
         isRefused = true;
+        connections.finishRequest(context.channel());
         admitted = null;
         body.reset();
-        reservation.releaseBytes();
+        memory.release();
         context.writeAndFlush(encodeReply(reply, false));
         restartTimeout(context);
     }
@@ -149,7 +162,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
                 request.accept(),
                 body.toByteString(),
                 request.grant(),
-                reservation::tryReserveResponseBytes);
+                memory::tryReserveResponse);
         admitted = null;
         body.reset();
         CompletableFuture.completedFuture(call)
@@ -160,10 +173,11 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
 
     private void writeReply(ChannelHandlerContext context, HttpReply reply) {
         restartTimeout(context);
-        Future<?> stallTimer = responseBudget.startStallTimer(context.executor(), context::close);
+        Future<?> stallTimer = unreadResponses.startStallTimer(context.executor(), context::close);
         context.writeAndFlush(encodeReply(reply, isKeepAlive)).addListener(write -> {
             stallTimer.cancel(false);
-            reservation.releaseBytes();
+            connections.finishRequest(context.channel());
+            memory.release();
             if (isKeepAlive && write.isSuccess()) {
                 context.channel().config().setAutoRead(true);
             } else {

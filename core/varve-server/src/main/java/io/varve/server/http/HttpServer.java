@@ -1,6 +1,7 @@
 package io.varve.server.http;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
@@ -13,12 +14,12 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.varve.server.rpc.ResponseBudget;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.server.rpc.UnreadResponses;
 import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLException;
@@ -27,21 +28,23 @@ import org.jspecify.annotations.Nullable;
 /** A node's HTTP/1.1 listener. It has its own threads, so HTTP traffic does not delay gRPC traffic. */
 public final class HttpServer implements AutoCloseable {
     private static final int THREAD_COUNT = 2;
-    private static final int MAX_CONNECTION_COUNT = 4096;
+
     private static final long QUIET_PERIOD_MILLIS = 50;
     private static final long CLOSE_TIMEOUT_MILLIS = 2000;
 
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
             THREAD_COUNT, new DefaultThreadFactory("varve-http", true), NioIoHandler.newFactory());
-    private final Semaphore freeConnections = new Semaphore(MAX_CONNECTION_COUNT);
-    private final Semaphore freeBytes = new Semaphore(MemoryReservation.MAX_TOTAL_BYTES);
+    private final ConnectionTable connections = new ConnectionTable();
     private final HttpAdmission admission;
-    private final ResponseBudget responseBudget;
+    private final MemoryPool memoryPool;
+    private final UnreadResponses unreadResponses;
     private final @Nullable SslContext tls;
     private int port;
 
-    private HttpServer(HttpAdmission admission, ResponseBudget responseBudget, @Nullable SslContext tls) {
-        this.responseBudget = responseBudget;
+    private HttpServer(
+            HttpAdmission admission, MemoryPool memoryPool, UnreadResponses unreadResponses, @Nullable SslContext tls) {
+        this.memoryPool = memoryPool;
+        this.unreadResponses = unreadResponses;
         this.admission = admission;
         this.tls = tls;
     }
@@ -52,10 +55,12 @@ public final class HttpServer implements AutoCloseable {
             String ownHost,
             HttpRoutes routes,
             ServerSecurity security,
-            ResponseBudget responseBudget) {
+            MemoryPool memoryPool,
+            UnreadResponses unreadResponses) {
         HttpServer server = new HttpServer(
                 new HttpAdmission(routes, security.getAuthenticator(), ownHost),
-                responseBudget,
+                memoryPool,
+                unreadResponses,
                 security.findKeyManager().map(HttpServer::createTlsContext).orElse(null));
         server.bindAddress(address);
         return server;
@@ -95,11 +100,11 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void acceptConnection(SocketChannel channel) {
-        if (!freeConnections.tryAcquire()) {
-            channel.close();
-            return;
+        Channel evicted = connections.addConnection(channel);
+        channel.closeFuture().addListener(ignored -> connections.removeConnection(channel));
+        if (evicted != null) {
+            evicted.close();
         }
-        channel.closeFuture().addListener(ignored -> freeConnections.release());
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
@@ -107,7 +112,7 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpServerCodec(),
                         new FlowControlHandler(),
-                        new HttpConnectionHandler(admission, freeBytes, responseBudget));
+                        new HttpConnectionHandler(admission, connections, memoryPool, unreadResponses));
     }
 
     public int getPort() {

@@ -1,8 +1,11 @@
 package io.varve.server.http;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnsafeByteOperations;
+import io.varve.engine.flow.FlowControl;
+import io.varve.engine.flow.Job;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
@@ -11,30 +14,31 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.security.Authorizer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/execute} and, for each operation of Request, {@code POST /v1/<operation>}. */
 public final class JsonApi {
     private static final String OCTET_STREAM = "application/octet-stream";
-    private static final int MAX_SMALL_BODY_BYTES = 64 << 10;
+
+    /** A body is on the heap as text and as a tree, each twice, and as a request. */
+    private static final int PARSE_COPY_COUNT = 6;
+
+    /** The nodes of the trees can take this many times the size of their text, up to the limit on tokens. */
+    private static final int TREE_FACTOR = 50;
+
+    private static final long MAX_TREE_BYTES = 64 << 20;
 
     private final Authorizer authorizer;
-    private final Executor executor;
-    private final Function<Request, Response> readRefuser;
-    /** Parses large bodies one at a time, because a JSON tree can be 100 times the size of its text. */
-    private final Executor largeBodyExecutor;
+    private final FlowControl flowControl;
+    private final Function<Request, Response> readShedder;
 
-    /**
-     * {@code executor} parses, prints and decompresses, which can take too long for a network thread. {@code
-     * readRefuser} answers a read for whose result the node has no memory.
-     */
-    public JsonApi(Authorizer authorizer, Executor executor, Function<Request, Response> readRefuser) {
-        this.readRefuser = readRefuser;
+    /** {@code readShedder} answers a read for whose result the node has no memory. */
+    public JsonApi(Authorizer authorizer, FlowControl flowControl, Function<Request, Response> readShedder) {
+        this.readShedder = readShedder;
         this.authorizer = authorizer;
-        this.executor = executor;
-        largeBodyExecutor = MoreExecutors.newSequentialExecutor(executor);
+        this.flowControl = flowControl;
     }
 
     public void addRoutes(HttpRoutes routes) {
@@ -47,26 +51,41 @@ public final class JsonApi {
     }
 
     private HttpHandler newHandler(@Nullable FieldDescriptor operation) {
-        return call -> CompletableFuture.completedFuture(call)
-                .thenComposeAsync(
-                        ignored -> executeCall(call, operation),
-                        call.body().size() > MAX_SMALL_BODY_BYTES ? largeBodyExecutor : executor);
+        return call -> submitTurn(
+                        HttpMemory.getOwner(call.grant(), call.body().size()),
+                        Job.Lane.MUTATION,
+                        () -> executeCall(call, operation))
+                .thenCompose(Function.identity());
+    }
+
+    /** Parsing, printing and decompression can take too long for a network thread. */
+    private <T> CompletableFuture<T> submitTurn(String owner, Job.Lane lane, Supplier<T> turn) {
+        return flowControl.workerQueue().submitTurn(owner, lane, Long.MAX_VALUE, turn);
     }
 
     private CompletableFuture<HttpReply> executeCall(HttpCall call, @Nullable FieldDescriptor operation) {
+        long size = call.body().size();
+        MemoryPool.Reservation reservation = flowControl
+                .memoryPool()
+                .newReservation(Stage.REQUESTS, "\nparser" + HttpMemory.getOwner(call.grant(), size));
+        if (!reservation.tryResize(PARSE_COPY_COUNT * size + Math.min(TREE_FACTOR * size, MAX_TREE_BYTES))) {
+            return CompletableFuture.completedFuture(HttpReply.ofResponse(MemoryPool.EXHAUSTED_RESPONSE));
+        }
         Request request;
         try {
             request = JsonCodec.parseRequest(call.body(), operation);
         } catch (IllegalArgumentException e) {
             return CompletableFuture.completedFuture(HttpReply.ofBadRequest(400, String.valueOf(e.getMessage())));
+        } finally {
+            reservation.release();
         }
         // The response to a mutation is small, and must never be replaced with a claim that it was not admitted.
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         return authorizer
                 .executeRequest(call.grant(), request)
-                .thenApplyAsync(
-                        response -> isMutation ? HttpReply.ofResponse(response) : encodeRead(call, request, response),
-                        executor);
+                .thenCompose(response -> isMutation
+                        ? submitTurn(request.getDatabase(), Job.Lane.PRIORITY, () -> HttpReply.ofResponse(response))
+                        : submitTurn(request.getDatabase(), Job.Lane.READ, () -> encodeRead(call, request, response)));
     }
 
     private HttpReply encodeRead(HttpCall call, Request request, Response response) {
@@ -75,7 +94,7 @@ public final class JsonApi {
                 ? Integer.toUnsignedLong(response.getBlockContent().getBlock().getUncompressedSize())
                 : 2L * response.getSerializedSize();
         if (!call.memoryReserver().test(estimatedSize)) {
-            return HttpReply.ofResponse(readRefuser.apply(request));
+            return HttpReply.ofResponse(readShedder.apply(request));
         }
         if (!isRaw) {
             return HttpReply.ofResponse(response);

@@ -12,11 +12,13 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.server.http.HttpReply;
 import io.varve.server.http.HttpRoutes;
 import io.varve.server.rpc.GuardedHandler;
-import io.varve.server.rpc.ResponseBudget;
+import io.varve.server.rpc.UnreadResponses;
 import io.varve.server.security.Grant;
 import io.varve.storage.ObjectStore;
 import java.io.IOException;
@@ -27,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -68,16 +69,24 @@ public final class NodeMonitor implements AutoCloseable {
         return new InstrumentedStore(store, registry);
     }
 
-    public void observeResponseBudget(ResponseBudget budget) {
+    public void observeMemory(MemoryPool pool, UnreadResponses unreadResponses) {
+        GaugeWithCallback.builder()
+                .name("varve_memory_pool_bytes")
+                .help("Memory that each stage has reserved from the node's pool.")
+                .labelNames("stage")
+                .callback(callback -> Arrays.stream(Stage.values())
+                        .forEach(stage ->
+                                callback.call((double) pool.getUsedBytes(stage), Instruments.formatLabel(stage))))
+                .register(registry);
         GaugeWithCallback.builder()
                 .name("varve_unread_response_bytes")
                 .help("Memory reserved for responses that clients have not read.")
-                .callback(callback -> callback.call((double) budget.getUsedBytes()))
+                .callback(callback -> callback.call((double) unreadResponses.getUsedBytes()))
                 .register(registry);
         CounterWithCallback.builder()
                 .name("varve_stalled_reader_disconnections_total")
-                .help("Connections closed because they read no responses while memory was scarce.")
-                .callback(callback -> callback.call((double) budget.getDisconnectionCount()))
+                .help("Connections closed because they read no responses above the memory high watermark.")
+                .callback(callback -> callback.call((double) unreadResponses.getDisconnectionCount()))
                 .register(registry);
     }
 
@@ -86,18 +95,18 @@ public final class NodeMonitor implements AutoCloseable {
         sampler.scheduleWithFixedDelay(this::finishInterval, 1, 1, TimeUnit.SECONDS);
     }
 
-    /** {@code executor} formats the large replies, which takes too long for a network thread or the control loop. */
-    public void addRoutes(HttpRoutes routes, Executor executor) {
+    /** Large replies are formatted on the monitor's own thread, where they wait for no tenant's work. */
+    public void addRoutes(HttpRoutes routes) {
         routes.addPublicGet("/livez", call -> CompletableFuture.completedFuture(HttpReply.ofText(200, "ok\n")));
         routes.addPublicGet(
                 "/readyz",
                 call -> checkReadiness()
                         .thenApply(checks -> Readiness.formatReply(
                                 checks, call.findParameter("verbose").isPresent())));
-        routes.addGet("/metrics", call -> collectNodeMetrics().thenApplyAsync(this::formatMetrics, executor));
+        routes.addGet("/metrics", call -> collectNodeMetrics().thenApplyAsync(this::formatMetrics, sampler));
         routes.addGet(
                 "/status/report",
-                call -> checkReadiness().thenApplyAsync(checks -> formatReport(checks, call.grant()), executor));
+                call -> checkReadiness().thenApplyAsync(checks -> formatReport(checks, call.grant()), sampler));
         StatusPage.addFileRoutes(routes);
     }
 

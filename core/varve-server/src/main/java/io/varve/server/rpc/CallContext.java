@@ -1,32 +1,93 @@
 package io.varve.server.rpc;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
-import io.varve.protocol.RequestHandler;
+import io.varve.engine.flow.FlowControl;
+import io.varve.engine.flow.Job;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.engine.flow.RequestMemory;
+import io.varve.engine.flow.ShedException;
+import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.server.routing.ErrorResponses;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/**
- * What a gRPC call needs from its server. It is used on the event loop of {@code connection}.
- *
- * @param handler authorizes the caller's requests and passes them to {@code nodeHandler}
- */
+/** What a gRPC call needs from its server. It is used on the event loop of {@code connection}. */
 record CallContext(
-        RequestHandler handler,
+        CallGuard.Caller caller,
         GuardedHandler nodeHandler,
-        ResponseBudget budget,
+        FlowControl flowControl,
+        UnreadResponses unreadResponses,
         Channel connection,
         NetworkThreadMonitor threadMonitor) {
     CompletableFuture<Response> handleRequest(Request request) {
-        Response refusal = threadMonitor.findShedResponse(request);
-        return refusal == null
-                ? handler.handle(request)
-                : CompletableFuture.completedFuture(nodeHandler.reportRefusal(request, refusal));
+        Response shedResponse = threadMonitor.findShedResponse(request);
+        return shedResponse == null
+                ? caller.handler().handle(request)
+                : CompletableFuture.completedFuture(nodeHandler.reportFailure(request, shedResponse));
+    }
+
+    /** Authorizes a request and reserves its memory, and only then bounds and parses it, on a background thread. */
+    CompletableFuture<Response> handleLargeRequest(ByteString borrowedBytes) throws IOException {
+        Request header = RequestScanner.parseHeader(borrowedBytes);
+        if (Requests.getKind(header) == Requests.Kind.READ) {
+            throw new InvalidProtocolBufferException("No read has " + borrowedBytes.size() + " bytes");
+        }
+        MemoryPool.Reservation reservation =
+                flowControl.memoryPool().newReservation(Stage.REQUESTS, header.getDatabase());
+        Response failure = caller.denialFinder().apply(header);
+        if (failure == null && !reservation.tryResize(borrowedBytes.size())) {
+            failure = MemoryPool.EXHAUSTED_RESPONSE;
+        }
+        if (failure != null) {
+            return CompletableFuture.completedFuture(nodeHandler.reportFailure(header, failure));
+        }
+        ByteString bytes = ReceivedMessage.retainBytes(borrowedBytes);
+        return flowControl
+                .workerQueue()
+                .submitTurn(
+                        header.getDatabase(),
+                        Job.Lane.MUTATION,
+                        Requests.getTimeoutNanos(header),
+                        () -> parseAndHandle(header, bytes, reservation))
+                .whenComplete((response, error) -> reservation.release())
+                .thenCompose(Function.identity())
+                .exceptionally(error -> nodeHandler.reportFailure(header, ErrorResponses.describeError(error)));
+    }
+
+    private CompletableFuture<Response> parseAndHandle(
+            Request header, ByteString bytes, MemoryPool.Reservation reservation) {
+        try {
+            if (!reservation.tryResize(
+                    RequestMemory.estimateBytes(bytes.size(), RequestScanner.countElements(bytes)))) {
+                throw new ShedException(MemoryPool.EXHAUSTED_RESPONSE);
+            }
+            Request request = RequestScanner.parseRequest(bytes);
+            // The node reserves for the parsed request within this call.
+            reservation.release();
+            return caller.handler().handle(request);
+        } catch (IOException e) {
+            return CompletableFuture.completedFuture(rejectRequest(header, e));
+        }
+    }
+
+    Response rejectRequest(Request header, IOException cause) {
+        return nodeHandler.reportFailure(
+                header,
+                Failures.newResponse(
+                        FailureCode.INVALID_ARGUMENT, "The request cannot be parsed. " + cause.getMessage()));
     }
 
     /** Returns the response to a read for whose result the node has no memory. */
-    Response refuseRead(Request request) {
-        return nodeHandler.reportRefusal(request, budget.getRefusal());
+    Response shedRead(Request request) {
+        return nodeHandler.reportFailure(request, UnreadResponses.SHED_RESPONSE);
     }
 
     /** Closes the socket directly, because the HTTP/2 handler would first wait for the client to read. */

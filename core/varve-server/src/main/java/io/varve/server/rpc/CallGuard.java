@@ -1,6 +1,7 @@
 package io.varve.server.rpc;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.grpc.Deadline;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -9,16 +10,22 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Requests;
 import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerGrpc;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import io.varve.server.security.Authenticator;
 import io.varve.server.security.Authorizer;
 import io.varve.server.security.Grant;
 import io.varve.server.security.Permission;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +37,32 @@ final class CallGuard implements ServerInterceptor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CallGuard.class);
     private static final String NOT_A_NODE_MESSAGE = "The Peer service requires a token with the permission node";
     private static final double WARNINGS_PER_SECOND = 0.2;
+    private static final Response UNAUTHENTICATED =
+            Failures.newResponse(FailureCode.UNAUTHENTICATED, Authenticator.FAILURE_MESSAGE);
+
+    /** The client of a forwarded request has a valid token, and should try another node. */
+    private static final Response NOT_A_NODE = Failures.newResponse(FailureCode.UNREACHABLE, NOT_A_NODE_MESSAGE);
+
+    /**
+     * The holder of one token.
+     *
+     * @param handler authorizes and executes a request
+     * @param denialFinder only authorizes a request, and returns null if it is allowed
+     */
+    record Caller(RequestHandler handler, Function<Request, @Nullable Response> denialFinder) {
+        /** Returns a caller whose requests have at most the time until {@code deadline}. */
+        Caller withDeadline(@Nullable Deadline deadline) {
+            return deadline == null
+                    ? this
+                    : new Caller(
+                            request -> handler.handle(request.toBuilder()
+                                    .setTimeoutMs(Requests.encodeTimeout(Math.min(
+                                            Requests.getTimeoutNanos(request),
+                                            deadline.timeRemaining(TimeUnit.NANOSECONDS))))
+                                    .build()),
+                            denialFinder);
+        }
+    }
 
     private final Authenticator authenticator;
     private final RequestHandler node;
@@ -65,23 +98,26 @@ final class CallGuard implements ServerInterceptor {
         return new ServerCall.Listener<>() {};
     }
 
-    RequestHandler newPublicHandler(Metadata headers) {
-        Supplier<Optional<Grant>> caller = authenticateCaller(headers);
-        return request -> {
-            Optional<Grant> grant = caller.get();
-            return grant.isPresent()
-                    ? authorizer.executeRequest(grant.get(), request)
-                    : CompletableFuture.completedFuture(
-                            Failures.newResponse(FailureCode.UNAUTHENTICATED, Authenticator.FAILURE_MESSAGE));
-        };
+    Caller newPublicCaller(Metadata headers) {
+        Supplier<Optional<Grant>> grants = authenticateCaller(headers);
+        return new Caller(
+                request -> {
+                    Optional<Grant> grant = grants.get();
+                    return grant.isPresent()
+                            ? authorizer.executeRequest(grant.get(), request)
+                            : CompletableFuture.completedFuture(UNAUTHENTICATED);
+                },
+                request -> {
+                    Optional<Grant> grant = grants.get();
+                    return grant.isPresent() ? Authorizer.findDenial(grant.get(), request) : UNAUTHENTICATED;
+                });
     }
 
-    RequestHandler newPeerHandler(Metadata headers) {
-        Supplier<Optional<Grant>> caller = authenticateCaller(headers);
-        // The client of a forwarded request has a valid token, and should try another node.
-        return request -> isNode(caller.get())
-                ? node.handle(request)
-                : CompletableFuture.completedFuture(Failures.newResponse(FailureCode.UNREACHABLE, NOT_A_NODE_MESSAGE));
+    Caller newPeerCaller(Metadata headers) {
+        Supplier<Optional<Grant>> grants = authenticateCaller(headers);
+        return new Caller(
+                request -> isNode(grants.get()) ? node.handle(request) : CompletableFuture.completedFuture(NOT_A_NODE),
+                request -> isNode(grants.get()) ? null : NOT_A_NODE);
     }
 
     private Supplier<Optional<Grant>> authenticateCaller(Metadata headers) {

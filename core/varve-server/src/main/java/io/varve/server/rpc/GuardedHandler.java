@@ -30,10 +30,10 @@ public final class GuardedHandler implements RequestHandler {
         this.listener = listener;
     }
 
-    /** Reports and returns a refusal that was made outside this handler. */
-    public Response reportRefusal(Request request, Response refusal) {
-        listener.onResponse(request, refusal, 0);
-        return refusal;
+    /** Reports and returns a failure that arose outside this handler. */
+    public Response reportFailure(Request request, Response failure) {
+        listener.onResponse(request, failure, 0);
+        return failure;
     }
 
     @Override

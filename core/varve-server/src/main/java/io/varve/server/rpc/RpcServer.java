@@ -1,26 +1,29 @@
 package io.varve.server.rpc;
 
 import com.google.common.base.Throwables;
+import io.grpc.Context;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
+import io.grpc.ServiceDescriptor;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.ServerCalls;
+import io.varve.engine.flow.FlowControl;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.grpc.GrpcSettings;
+import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.v1.PeerGrpc;
-import io.varve.protocol.v1.Request;
-import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
 import io.varve.protocol.v1.VarveGrpc;
@@ -28,12 +31,14 @@ import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the Varve and Peer services, with gRPC health and reflection. The handler runs on network threads. */
 public final class RpcServer implements AutoCloseable {
@@ -41,7 +46,7 @@ public final class RpcServer implements AutoCloseable {
     private static final int MAX_THREAD_COUNT = 4;
 
     private static final int MAX_STREAMS_PER_CONNECTION = 128;
-    private static final long DEFAULT_RESPONSE_BYTES = 512 << 20;
+    private static final long DEFAULT_MEMORY_POOL_BYTES = 1 << 30;
     private static final long DRAIN_TIMEOUT_SECONDS = 2;
     /** Long enough for a paused worker to keep its connection. */
     private static final long CLIENT_KEEPALIVE_SECONDS = 120;
@@ -51,14 +56,21 @@ public final class RpcServer implements AutoCloseable {
     private final AcceptedConnections connections = new AcceptedConnections();
     private final Map<Executor, NetworkThreadMonitor> threadMonitors = new ConcurrentHashMap<>();
     private final GuardedHandler nodeHandler;
-    private final ResponseBudget budget;
+    private final FlowControl flowControl;
+    private final UnreadResponses unreadResponses;
     private final EventLoopGroup eventLoops;
     private final Server server;
     private volatile boolean isClosing;
+    private @Nullable SystemEnvironment ownEnvironment;
 
     private RpcServer(
-            InetSocketAddress address, GuardedHandler handler, ServerSecurity security, ResponseBudget budget) {
-        this.budget = budget;
+            InetSocketAddress address,
+            GuardedHandler handler,
+            ServerSecurity security,
+            FlowControl flowControl,
+            UnreadResponses unreadResponses) {
+        this.flowControl = flowControl;
+        this.unreadResponses = unreadResponses;
         nodeHandler = handler;
         CallGuard guard = new CallGuard(security.getAuthenticator(), handler);
         ServerCredentials credentials = security.findKeyManager()
@@ -80,13 +92,19 @@ public final class RpcServer implements AutoCloseable {
                 .permitKeepAliveTime(GrpcSettings.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
                 .keepAliveTime(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
-                .addService(ServerServiceDefinition.builder(VarveGrpc.getServiceDescriptor())
-                        .addMethod(VarveGrpc.getExecuteMethod(), newExecuteHandler(guard))
-                        .addMethod(VarveGrpc.getExchangeMethod(), newExchangeHandler(guard::newPublicHandler))
-                        .build())
-                .addService(ServerServiceDefinition.builder(PeerGrpc.getServiceDescriptor())
-                        .addMethod(PeerGrpc.getExchangeMethod(), newExchangeHandler(guard::newPeerHandler))
-                        .build())
+                .addStreamTracerFactory(new ServerStreamTracer.Factory() {
+                    @Override
+                    public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+                        return new ReceiveMeter(flowControl.memoryPool());
+                    }
+                })
+                .addService(defineService(
+                        VarveGrpc.getServiceDescriptor(),
+                        defineMethod(VarveGrpc.getExecuteMethod(), newExecuteHandler(guard)),
+                        defineMethod(VarveGrpc.getExchangeMethod(), newExchangeHandler(guard::newPublicCaller))))
+                .addService(defineService(
+                        PeerGrpc.getServiceDescriptor(),
+                        defineMethod(PeerGrpc.getExchangeMethod(), newExchangeHandler(guard::newPeerCaller))))
                 .addService(health.getHealthService())
                 .addService(ProtoReflectionServiceV1.newInstance())
                 .build();
@@ -94,16 +112,25 @@ public final class RpcServer implements AutoCloseable {
 
     /** Listens on {@code address}, or throws {@link UncheckedIOException}. Port zero selects a free port. */
     public static RpcServer start(InetSocketAddress address, RequestHandler handler) {
-        return start(
+        SystemEnvironment environment = new SystemEnvironment("varve-rpc", 1, 1);
+        FlowControl flowControl = new FlowControl(environment, DEFAULT_MEMORY_POOL_BYTES);
+        RpcServer server = start(
                 address,
                 new GuardedHandler(handler, (request, response, durationNanos) -> {}),
                 ServerSecurity.DISABLED,
-                new ResponseBudget(DEFAULT_RESPONSE_BYTES));
+                flowControl,
+                new UnreadResponses(flowControl.memoryPool()));
+        server.ownEnvironment = environment;
+        return server;
     }
 
     public static RpcServer start(
-            InetSocketAddress address, GuardedHandler handler, ServerSecurity security, ResponseBudget budget) {
-        RpcServer rpcServer = new RpcServer(address, handler, security, budget);
+            InetSocketAddress address,
+            GuardedHandler handler,
+            ServerSecurity security,
+            FlowControl flowControl,
+            UnreadResponses unreadResponses) {
+        RpcServer rpcServer = new RpcServer(address, handler, security, flowControl, unreadResponses);
         try {
             rpcServer.server.start();
         } catch (IOException e) {
@@ -139,13 +166,36 @@ public final class RpcServer implements AutoCloseable {
         eventLoops
                 .shutdownGracefully(0, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        if (ownEnvironment != null) {
+            ownEnvironment.close();
+        }
     }
 
-    private ServerCallHandler<RequestBatch, ResponseBatch> newExchangeHandler(
-            Function<Metadata, RequestHandler> handlerFactory) {
+    /** Binds {@code method} so that gRPC delivers its requests unparsed. */
+    private static <O> ServerMethodDefinition<?, ?> defineMethod(
+            MethodDescriptor<?, O> method, ServerCallHandler<ReceivedMessage, O> handler) {
+        return ServerMethodDefinition.create(
+                method.toBuilder(ReceivedMessage.MARSHALLER, method.getResponseMarshaller())
+                        .build(),
+                handler);
+    }
+
+    private static ServerServiceDefinition defineService(
+            ServiceDescriptor generated, ServerMethodDefinition<?, ?>... methods) {
+        ServiceDescriptor.Builder descriptor =
+                ServiceDescriptor.newBuilder(generated.getName()).setSchemaDescriptor(generated.getSchemaDescriptor());
+        Arrays.stream(methods).forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(descriptor.build());
+        Arrays.stream(methods).forEach(service::addMethod);
+        return service.build();
+    }
+
+    private ServerCallHandler<ReceivedMessage, ResponseBatch> newExchangeHandler(
+            Function<Metadata, CallGuard.Caller> callerFactory) {
         return (call, headers) -> {
-            RequestHandler handler = handlerFactory.apply(headers);
-            ServerExchange exchange = new ServerExchange(call, newContext(call, handler), exchanges::remove);
+            ServerExchange exchange =
+                    new ServerExchange(call, newContext(call, callerFactory.apply(headers)), exchanges::remove);
+            ReceiveMeter.KEY.get().setCallCloser(exchange::closeCall);
             exchanges.add(exchange);
             exchange.start();
             if (isClosing) {
@@ -155,21 +205,22 @@ public final class RpcServer implements AutoCloseable {
         };
     }
 
-    private ServerCallHandler<Request, Response> newExecuteHandler(CallGuard guard) {
+    private ServerCallHandler<ReceivedMessage, Response> newExecuteHandler(CallGuard guard) {
         return (call, headers) -> {
-            CallContext context = newContext(call, guard.newPublicHandler(headers));
-            return ServerCalls.<Request, Response>asyncUnaryCall(
-                            (request, observer) -> new UnaryCall((ServerCallStreamObserver<Response>) observer, context)
-                                    .executeRequest(request))
-                    .startCall(call, headers);
+            CallGuard.Caller caller = guard.newPublicCaller(headers)
+                    .withDeadline(Context.current().getDeadline());
+            UnaryCall unaryCall = new UnaryCall(call, newContext(call, caller));
+            ReceiveMeter.KEY.get().setCallCloser(unaryCall::closeCall);
+            call.request(1);
+            return unaryCall;
         };
     }
 
     /** With a direct executor, gRPC starts a call and delivers its events on the connection's event loop. */
-    private CallContext newContext(ServerCall<?, ?> call, RequestHandler handler) {
+    private CallContext newContext(ServerCall<?, ?> call, CallGuard.Caller caller) {
         Channel connection = connections.getConnection(call);
         NetworkThreadMonitor monitor = threadMonitors.computeIfAbsent(
                 connection.eventLoop(), eventLoop -> new NetworkThreadMonitor(eventLoop, System::nanoTime));
-        return new CallContext(handler, nodeHandler, budget, connection, monitor);
+        return new CallContext(caller, nodeHandler, flowControl, unreadResponses, connection, monitor);
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.server.rpc;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -10,9 +11,9 @@ import io.varve.protocol.grpc.FlushScheduler;
 import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
-import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
+import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request reserves memory for itself and its response until that response is written. At the limit the stream is
  * not read, so a client that does not read its responses stops only itself. Large reads also reserve from the node's {@link
- * ResponseBudget}, which takes memory back from stalled streams when it is scarce.
+ * UnreadResponses}, which takes memory back from stalled streams.
  */
-final class ServerExchange extends ServerCall.Listener<RequestBatch> {
+final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     private static final long MAX_RESERVED_BYTES = 256 << 20;
     /** The limit while the connection accepts no more responses. */
     private static final long MAX_BLOCKED_RESERVED_BYTES = 32 << 20;
@@ -45,9 +46,9 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     /** {@code readBytes} is the part of {@code reservedBytes} that is also reserved from the node. */
     private record Reply(long callId, Response response, int reservedBytes, int readBytes) {}
 
-    private final ServerCall<RequestBatch, ResponseBatch> call;
+    private final ServerCall<ReceivedMessage, ResponseBatch> call;
     private final CallContext context;
-    private final ResponseBudget budget;
+    private final UnreadResponses unreadResponses;
 
     private final Consumer<ServerExchange> closeListener;
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
@@ -56,9 +57,9 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private volatile boolean isDraining;
 
     /** The batch whose requests are not all dispatched. gRPC delivers no other until this is null. */
-    private @Nullable RequestBatch currentBatch;
+    private @Nullable IncomingBatch currentBatch;
 
-    private int nextRequestIndex;
+    private boolean isAwaitingBatch;
     private int pendingCallCount;
     private long reservedBytes;
 
@@ -75,10 +76,12 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private boolean isClosed;
 
     ServerExchange(
-            ServerCall<RequestBatch, ResponseBatch> call, CallContext context, Consumer<ServerExchange> closeListener) {
+            ServerCall<ReceivedMessage, ResponseBatch> call,
+            CallContext context,
+            Consumer<ServerExchange> closeListener) {
         this.call = call;
         this.context = context;
-        this.budget = context.budget();
+        this.unreadResponses = context.unreadResponses();
         this.eventLoop = context.connection().eventLoop();
         this.flushScheduler = new FlushScheduler(
                 eventLoop, this::flushReplies, () -> FlushScheduler.computeIntervalMillis(pendingCallCount));
@@ -90,21 +93,25 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
         call.request(1);
     }
 
-    /** Refuses further requests, and ends the stream once all responses are written. Thread-safe. */
+    /** Sheds further requests, and ends the stream once all responses are written. Thread-safe. */
     void drain() {
         isDraining = true;
         scheduleFlush();
     }
 
     @Override
-    public void onMessage(RequestBatch batch) {
-        if (batch.getCallIdsCount() != batch.getRequestsCount()) {
-            closeCall(Status.INVALID_ARGUMENT.withDescription("Batch has " + batch.getCallIdsCount() + " call_ids and "
-                    + batch.getRequestsCount() + " requests"));
-            return;
+    public void onMessage(ReceivedMessage message) {
+        isAwaitingBatch = true;
+        message.deliverBytes(context, this::startBatch);
+    }
+
+    private void startBatch(ByteString bytes) {
+        isAwaitingBatch = false;
+        try {
+            currentBatch = new IncomingBatch(bytes);
+        } catch (IllegalArgumentException e) {
+            closeCall(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
         }
-        currentBatch = batch;
-        nextRequestIndex = 0;
         dispatchRequests();
     }
 
@@ -134,15 +141,21 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     }
 
     private void dispatchRequests() {
-        RequestBatch batch = currentBatch;
+        IncomingBatch batch = currentBatch;
         if (batch == null || isClosed) {
             return;
         }
-        for (; nextRequestIndex < batch.getRequestsCount(); nextRequestIndex++) {
-            if (isFull()
-                    || !tryDispatchRequest(batch.getCallIds(nextRequestIndex), batch.getRequests(nextRequestIndex))) {
+        for (long turnBytes = 0; batch.hasRequest(); batch.removeRequest()) {
+            ByteString bytes = batch.getRequestBytes();
+            boolean mustYield = turnBytes > 2 * GrpcSettings.TARGET_BATCH_BYTES;
+            if (mustYield) {
+                scheduleFlush();
+            }
+            if (mustYield || isFull() || !tryDispatchRequest(batch.getCallId(), bytes)) {
+                batch.retainBytes();
                 return;
             }
+            turnBytes += bytes.size();
         }
         currentBatch = null;
         call.request(1);
@@ -151,11 +164,27 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     private boolean isFull() {
         return call.isReady()
                 ? reservedBytes >= MAX_RESERVED_BYTES
-                : reservedBytes >= Math.min(MAX_BLOCKED_RESERVED_BYTES, budget.getFreeBytes() / BLOCKED_SHARE_DIVISOR);
+                : reservedBytes
+                        >= Math.min(MAX_BLOCKED_RESERVED_BYTES, unreadResponses.getFreeBytes() / BLOCKED_SHARE_DIVISOR);
     }
 
-    /** Returns false if {@code request} must wait for the memory of this stream's earlier reads. */
-    private boolean tryDispatchRequest(long callId, Request request) {
+    /** Returns false if the request must wait for the memory of this stream's earlier reads. */
+    private boolean tryDispatchRequest(long callId, ByteString bytes) {
+        CompletableFuture<Response> response;
+        try {
+            Request request = RequestScanner.parseIfSmall(bytes);
+            if (request != null) {
+                return tryDispatchParsed(callId, request, bytes.size());
+            }
+            response = isDraining ? CompletableFuture.completedFuture(DRAINING) : context.handleLargeRequest(bytes);
+        } catch (IOException e) {
+            response = CompletableFuture.completedFuture(context.rejectRequest(Request.getDefaultInstance(), e));
+        }
+        awaitResponse(callId, Request.getDefaultInstance(), response, bytes.size() + SMALL_RESPONSE_BYTES, 0);
+        return true;
+    }
+
+    private boolean tryDispatchParsed(long callId, Request request, int requestBytes) {
         int responseBytes = estimateResponseSize(request);
         // Thousands of watchers wait at once, and most get a small page.
         boolean isLargeRead = responseBytes > SMALL_RESPONSE_BYTES
@@ -164,14 +193,18 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
                 && !request.hasInternal();
         if (isDraining) {
             awaitResponse(callId, request, CompletableFuture.completedFuture(DRAINING), SMALL_RESPONSE_BYTES, 0);
-        } else if (!isLargeRead || budget.tryAcquireBytes(responseBytes, readBytes)) {
+        } else if (!isLargeRead || unreadResponses.tryAddBytes(responseBytes, readBytes)) {
             awaitResponse(
-                    callId, request, context.handleRequest(request), responseBytes, isLargeRead ? responseBytes : 0);
+                    callId,
+                    request,
+                    context.handleRequest(request),
+                    requestBytes + responseBytes,
+                    isLargeRead ? responseBytes : 0);
         } else if (readBytes == 0) {
             awaitResponse(
                     callId,
                     request,
-                    CompletableFuture.completedFuture(context.refuseRead(request)),
+                    CompletableFuture.completedFuture(context.shedRead(request)),
                     SMALL_RESPONSE_BYTES,
                     0);
         } else {
@@ -181,8 +214,7 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
     }
 
     private void awaitResponse(
-            long callId, Request request, CompletableFuture<Response> future, int responseBytes, int nodeBytes) {
-        int byteCount = request.getSerializedSize() + responseBytes;
+            long callId, Request request, CompletableFuture<Response> future, int byteCount, int nodeBytes) {
         reservedBytes += byteCount;
         readBytes += nodeBytes;
         pendingCallCount++;
@@ -238,13 +270,13 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
             setBlockedBytes(0);
         }
         dispatchRequests();
-        if (reservedBytes == 0 && currentBatch == null && (isHalfClosed || isDraining)) {
+        if (reservedBytes == 0 && currentBatch == null && !isAwaitingBatch && (isHalfClosed || isDraining)) {
             closeCall(isHalfClosed ? Status.OK : Status.UNAVAILABLE.withDescription("the node is shutting down"));
         }
     }
 
     private void setBlockedBytes(long byteCount) {
-        budget.addBytes(byteCount - blockedBytes);
+        unreadResponses.addBytes(byteCount - blockedBytes);
         blockedBytes = byteCount;
         if (byteCount > 0 && !isStallCheckScheduled) {
             isStallCheckScheduled = true;
@@ -258,30 +290,32 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
         if (blockedBytes == 0) {
             return;
         }
-        boolean discardsReads = stallMillis > 0 && budget.isScarce();
-        boolean isTimedOut = stallMillis >= ResponseBudget.STALL_TIMEOUT_MILLIS;
+        boolean discardsReads = stallMillis > 0 && unreadResponses.isAboveHighWatermark();
+        boolean isTimedOut = stallMillis >= UnreadResponses.STALL_TIMEOUT_MILLIS;
         stallMillis += STALL_CHECK_MILLIS;
         // A client that keeps sending has by then filled the window of a stream that is not read.
-        long byteCount =
-                lastBatchBytes + (isTimedOut && currentBatch != null ? GrpcSettings.FLOW_CONTROL_WINDOW_BYTES : 0);
+        long byteCount = lastBatchBytes
+                + (currentBatch == null
+                        ? 0
+                        : currentBatch.getSize() + (isTimedOut ? GrpcSettings.FLOW_CONTROL_WINDOW_BYTES : 0));
         for (int count = replies.size(); count > 0; count--) {
             Reply reply = replies.remove();
             byteCount += reply.readBytes() == 0 ? reply.response().getSerializedSize() : 0;
             if (discardsReads && reply.readBytes() > 0) {
                 releaseReadBytes(reply);
-                reply = new Reply(reply.callId(), budget.getRefusal(), reply.reservedBytes(), 0);
+                reply = new Reply(reply.callId(), UnreadResponses.SHED_RESPONSE, reply.reservedBytes(), 0);
             }
             replies.add(reply);
         }
         setBlockedBytes(byteCount);
         if (isTimedOut) {
-            budget.disconnectIfScarce(context::closeConnection);
+            unreadResponses.disconnectIfNeeded(context::closeConnection);
         }
     }
 
     private void releaseReadBytes(Reply reply) {
         readBytes -= reply.readBytes();
-        budget.addBytes(-reply.readBytes());
+        unreadResponses.addBytes(-reply.readBytes());
     }
 
     private ResponseBatch takeBatch() {
@@ -299,7 +333,7 @@ final class ServerExchange extends ServerCall.Listener<RequestBatch> {
         return batch.build();
     }
 
-    private void closeCall(Status status) {
+    void closeCall(Status status) {
         if (!isClosed) {
             isClosed = true;
             call.close(status, new Metadata());

@@ -1,56 +1,98 @@
 package io.varve.server.rpc;
 
-import io.grpc.stub.ServerCallStreamObserver;
+import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The server end of one Execute call. Confined to the connection's event loop. */
-final class UnaryCall {
-    private final ServerCallStreamObserver<Response> observer;
+final class UnaryCall extends ServerCall.Listener<ReceivedMessage> {
+    private final ServerCall<ReceivedMessage, Response> call;
     private final CallContext context;
     private @Nullable Future<?> stallTimer;
     private int reservedBytes;
+    private boolean hasRequest;
+    private boolean isClosed;
 
-    UnaryCall(ServerCallStreamObserver<Response> observer, CallContext context) {
-        this.observer = observer;
+    UnaryCall(ServerCall<ReceivedMessage, Response> call, CallContext context) {
+        this.call = call;
         this.context = context;
     }
 
-    void executeRequest(Request request) {
-        observer.setOnCloseHandler(this::releaseMemory);
-        observer.setOnCancelHandler(this::releaseMemory);
-        context.handleRequest(request)
-                .thenAcceptAsync(
-                        response -> sendResponse(request, response),
-                        context.connection().eventLoop());
+    @Override
+    public void onMessage(ReceivedMessage message) {
+        hasRequest = true;
+        message.deliverBytes(context, this::executeRequest);
     }
 
-    private void sendResponse(Request request, Response response) {
-        if (observer.isCancelled()) {
-            return;
+    @Override
+    public void onHalfClose() {
+        if (!hasRequest) {
+            closeCall(Status.INVALID_ARGUMENT.withDescription("The call has no request"));
         }
-        // The response to a mutation must never be replaced with a claim that it was not admitted.
-        boolean isRefused =
-                Requests.getKind(request) == Requests.Kind.READ && !tryReserveMemory(response.getSerializedSize());
-        observer.onNext(isRefused ? context.refuseRead(request) : response);
-        observer.onCompleted();
     }
 
-    private boolean tryReserveMemory(int byteCount) {
-        if (!context.budget().tryAcquireBytes(byteCount, 0)) {
-            return false;
-        }
-        reservedBytes = byteCount;
-        stallTimer = context.budget().startStallTimer(context.connection().eventLoop(), context::closeConnection);
-        return true;
+    @Override
+    public void onCancel() {
+        onComplete();
     }
 
-    private void releaseMemory() {
+    @Override
+    public void onComplete() {
+        isClosed = true;
         if (stallTimer != null && stallTimer.cancel(false)) {
-            context.budget().addBytes(-reservedBytes);
+            context.unreadResponses().addBytes(-reservedBytes);
+        }
+    }
+
+    void closeCall(Status status) {
+        if (!isClosed) {
+            isClosed = true;
+            call.close(status, new Metadata());
+        }
+    }
+
+    private void executeRequest(ByteString bytes) {
+        Executor eventLoop = context.connection().eventLoop();
+        try {
+            Request request = RequestScanner.parseIfSmall(bytes);
+            if (request == null) {
+                context.handleLargeRequest(bytes).thenAcceptAsync(this::sendResponse, eventLoop);
+            } else {
+                context.handleRequest(request)
+                        .thenAcceptAsync(response -> sendResponse(reserveOrShed(request, response)), eventLoop);
+            }
+        } catch (IOException e) {
+            sendResponse(context.rejectRequest(Request.getDefaultInstance(), e));
+        }
+    }
+
+    private Response reserveOrShed(Request request, Response response) {
+        // The response to a mutation must never be replaced with a claim that it was not admitted.
+        if (isClosed || Requests.getKind(request) != Requests.Kind.READ) {
+            return response;
+        }
+        if (!context.unreadResponses().tryAddBytes(response.getSerializedSize(), 0)) {
+            return context.shedRead(request);
+        }
+        reservedBytes = response.getSerializedSize();
+        stallTimer =
+                context.unreadResponses().startStallTimer(context.connection().eventLoop(), context::closeConnection);
+        return response;
+    }
+
+    private void sendResponse(Response response) {
+        if (!isClosed) {
+            call.sendHeaders(new Metadata());
+            call.sendMessage(response);
+            closeCall(Status.OK);
         }
     }
 }

@@ -10,6 +10,7 @@ import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The one path from a client to a node, for gRPC and HTTP alike. Thread-safe. */
 public final class Authorizer {
@@ -21,9 +22,9 @@ public final class Authorizer {
 
     /** Executes {@code request} if {@code grant} allows it. A denial does not depend on what the store contains. */
     public CompletableFuture<Response> executeRequest(Grant grant, Request request) {
-        if (request.hasInternal() || request.hasPeer()) {
-            return refuseRequest(
-                    FailureCode.INVALID_ARGUMENT, "Request.internal and Request.peer are valid only between nodes");
+        Response denial = findDenial(grant, request);
+        if (denial != null) {
+            return CompletableFuture.completedFuture(denial);
         }
         if (request.hasListDatabases()) {
             return grant.coversAllDatabases() ? node.handle(request) : listCoveredDatabases(grant, request);
@@ -32,12 +33,22 @@ public final class Authorizer {
                 && !(grant.permission().includes(Permission.ADMIN) && grant.coversAllDatabases())) {
             return node.handle(request).thenApply(Authorizer::removeStoreUri);
         }
+        return node.handle(request);
+    }
+
+    /** Returns the failure for a request that {@code grant} does not allow, or null. It reads no field of the operation. */
+    public static @Nullable Response findDenial(Grant grant, Request request) {
+        if (request.hasInternal() || request.hasPeer()) {
+            return Failures.newResponse(
+                    FailureCode.INVALID_ARGUMENT, "Request.internal and Request.peer are valid only between nodes");
+        }
         Permission required = getRequiredPermission(request.getOperationCase());
         if (request.hasGetClusterStatus()
+                || request.hasListDatabases()
                 || (grant.permission().includes(required) && grant.coversDatabase(request.getDatabase()))) {
-            return node.handle(request);
+            return null;
         }
-        return refuseRequest(
+        return Failures.newResponse(
                 FailureCode.PERMISSION_DENIED,
                 "Token '%s' lacks the %s permission on database '%.255s', which %s requires"
                         .formatted(
@@ -93,9 +104,5 @@ public final class Authorizer {
                         .setCluster(response.getCluster().toBuilder().clearStoreUri())
                         .build()
                 : response;
-    }
-
-    private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {
-        return CompletableFuture.completedFuture(Failures.newResponse(code, message));
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.varve.protocol.RequestId;
 import io.varve.server.NodeAddresses;
 import io.varve.server.NodeOptions;
@@ -18,6 +20,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,11 +30,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpApiTest {
+    private static final NodeOptions OPTIONS =
+            NodeOptions.builder().shardCount(1).pendingRequestBytes(128 << 20).build();
     private static final NodeServer NODE = NodeServer.start(
             new MemoryObjectStore(),
             NodeAddresses.resolve("127.0.0.1:0", null, null),
             SecurityConfig.LOOPBACK_ONLY,
-            NodeOptions.builder().shardCount(1).build());
+            OPTIONS);
     private static final URI BASE_URI = URI.create("http://" + NODE.getHttpAddress() + "/v1/");
     private static final HttpClient CLIENT = HttpClient.newHttpClient();
     private static final String COMMIT = """
@@ -111,11 +118,38 @@ class HttpApiTest {
         String largest = "{}" + " ".repeat(HttpConnectionHandler.MAX_BODY_BYTES - 2);
         assertFailure(postJson("commit", largest + " ", 413), "NOT_ADMITTED");
         String chunked = formatHead("localhost", "Transfer-Encoding: chunked\r\nConnection: close");
-        for (int index = 0; index <= MemoryReservation.MAX_TOTAL_BYTES / largest.length(); index++) {
-            assertThat(exchangeText(chunked + "2\r\n{}\r\n0\r\n\r\n", false)).startsWith("HTTP/1.1 200");
-            assertThat(exchangeText(chunked + "2\r\n{", true)).isEmpty();
+        assertThat(exchangeText(chunked + "2\r\n{}\r\n0\r\n\r\n", false)).startsWith("HTTP/1.1 200");
+        String truncated = formatHead("localhost", "Content-Length: " + largest.length()) + "{";
+        for (int index = 0; index <= OPTIONS.getMemoryPoolBytes() / largest.length(); index++) {
+            assertThat(exchangeText(truncated, true)).isEmpty();
         }
         postJson("get_cluster_status", largest, 200);
+    }
+
+    @Test
+    void connectionLimitEvictsAnonymousConnectionsBeforeAnyOther() {
+        ConnectionTable table = new ConnectionTable();
+        Channel busy = new EmbeddedChannel();
+        Channel idle = new EmbeddedChannel();
+        for (Channel connection : List.of(busy, idle)) {
+            table.addConnection(connection);
+            assertThat(table.tryStartRequest(connection, "worker")).isTrue();
+        }
+        table.finishRequest(idle);
+        List<Channel> flood = Stream.<Channel>generate(EmbeddedChannel::new)
+                .limit(ConnectionTable.MAX_CONNECTION_COUNT)
+                .toList();
+
+        assertThat(flood.stream()
+                        .map(table::addConnection)
+                        .filter(Objects::nonNull)
+                        .toList())
+                .isEqualTo(flood.subList(0, 2));
+        assertThat(flood.stream()
+                        .filter(connection -> table.tryStartRequest(connection, "flood"))
+                        .count())
+                .isEqualTo(ConnectionTable.MAX_CONNECTION_COUNT / 2);
+        assertThat(table.tryStartRequest(idle, "worker")).isTrue();
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -11,6 +12,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.varve.engine.flow.FlowControl;
+import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestHandler;
@@ -18,11 +22,13 @@ import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
@@ -30,12 +36,14 @@ import io.varve.protocol.v1.RequestBatch;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
 import io.varve.protocol.v1.VarveGrpc;
+import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -48,6 +56,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link GrpcTransport} against {@link RpcServer}, over loopback sockets. */
 @Timeout(60)
@@ -88,6 +98,75 @@ class RpcTest {
         Request request = newRequest(1, Limits.MAX_REQUEST_BYTES);
 
         assertThat(send(request).join()).isEqualTo(newEcho(request));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 63 << 20})
+    void rejectsTooManyElementsWithoutParsingThem(int byteCount) {
+        // Commit.changes, each with a length of zero.
+        byte[] changes = new byte[byteCount];
+        IntStream.range(0, byteCount / 2).forEach(index -> changes[2 * index] = 0x0a);
+        UnknownFieldSet.Field commit = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(UnsafeByteOperations.unsafeWrap(changes))
+                .build();
+        Request request = Request.newBuilder()
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(Request.COMMIT_FIELD_NUMBER, commit)
+                        .build())
+                .build();
+
+        assertThat(List.of(
+                        send(request).join(), VarveGrpc.newBlockingStub(channel).execute(request)))
+                .allSatisfy(response -> {
+                    assertFailure(response, FailureCode.INVALID_ARGUMENT);
+                    assertThat(response.getFailure().getMessage()).contains("limit of " + Limits.MAX_REQUEST_ELEMENTS);
+                });
+    }
+
+    @Test
+    void carriesCommitWithMaximumBlockCount() {
+        Request.Builder request = newRequest(1, 1).toBuilder();
+        NewBlock block = BlockCodec.compressBlock(new byte[1])
+                .setMetadata(ByteString.copyFromUtf8("m"))
+                .build();
+        request.getCommitBuilder()
+                .getChangesBuilder(0)
+                .addAllAddedBlocks(Collections.nCopies(Limits.MAX_BLOCKS_PER_COMMIT - 1, block));
+
+        assertThat(send(request.build()).join()).isEqualTo(newEcho(request.build()));
+    }
+
+    @Test
+    void endsCallWhoseMessageExceedsFreeMemoryAndReleasesIt() throws InterruptedException {
+        try (SystemEnvironment environment = new SystemEnvironment("test", 1, 1)) {
+            FlowControl flowControl = new FlowControl(environment, 64 << 20);
+            server.close();
+            server = RpcServer.start(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                    new GuardedHandler(handler, (request, response, nanos) -> {}),
+                    ServerSecurity.DISABLED,
+                    flowControl,
+                    new UnreadResponses(flowControl.memoryPool()));
+
+            assertThat(send(newRequest(1, 40 << 20)).join().getFailure().getMessage())
+                    .contains("no free memory");
+            while (flowControl.memoryPool().getUsedBytes(Stage.REQUESTS) > 0) {
+                Thread.sleep(10);
+            }
+            assertThat(send(newRequest(2, 9 << 20)).join()).isEqualTo(newEcho(newRequest(2, 9 << 20)));
+        }
+    }
+
+    @Test
+    void passesDeadlineOfUnaryCall() {
+        handler = request -> CompletableFuture.completedFuture(newEcho(newRequest(request.getTimeoutMs(), 0)));
+
+        assertThat(VarveGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(30, TimeUnit.SECONDS)
+                        .execute(newRequest(1, 1))
+                        .getReceipt()
+                        .getVersion())
+                .isBetween(1L, 30_000L);
     }
 
     @Test

@@ -1,0 +1,57 @@
+package io.varve.server.http;
+
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.server.security.Grant;
+import org.jspecify.annotations.Nullable;
+
+/** The memory of one HTTP request's body and reply. Thread-safe. */
+final class HttpMemory {
+    private static final int MAX_SMALL_BODY_BYTES = 64 << 10;
+
+    private final MemoryPool pool;
+    private final Grant grant;
+    private MemoryPool.@Nullable Reservation bodyReservation;
+    private long bodyBytes;
+    private long responseBytes;
+    private boolean isReleased;
+
+    HttpMemory(MemoryPool pool, Grant grant) {
+        this.pool = pool;
+        this.grant = grant;
+    }
+
+    /** Names the owner of a body, whose database is unknown until it is parsed. No database name has a control character. */
+    static String getOwner(Grant grant, long bodySize) {
+        return (bodySize > MAX_SMALL_BODY_BYTES ? "\nlarge\n" : "\nsmall\n") + grant.name();
+    }
+
+    synchronized boolean tryReserveBody(long size) {
+        if (size <= bodyBytes) {
+            return true;
+        }
+        if (bodyReservation != null) {
+            bodyReservation.release();
+        }
+        bodyBytes = size;
+        bodyReservation = pool.newReservation(Stage.REQUESTS, getOwner(grant, size));
+        return bodyReservation.tryResize(size);
+    }
+
+    synchronized boolean tryReserveResponse(long byteCount) {
+        if (isReleased || !pool.tryAddBytes(Stage.RESPONSES, byteCount, 0)) {
+            return false;
+        }
+        responseBytes += byteCount;
+        return true;
+    }
+
+    synchronized void release() {
+        pool.addBytes(Stage.RESPONSES, -responseBytes);
+        responseBytes = 0;
+        isReleased = true;
+        if (bodyReservation != null) {
+            bodyReservation.release();
+        }
+    }
+}
