@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.varve.cli.command.Invocation;
+import io.varve.localcluster.SimulatedStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,11 @@ import java.util.stream.Stream;
 /** The exit code and output of a command that ran in this process. */
 public record CommandResult(int exitCode, ByteString stdout, String stderr) {
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    static {
+        // Without the plugin of varve-tools, nothing else supplies them.
+        SimulatedStore.setProcessCredentials();
+    }
 
     public static CommandResult runCommand(List<String> prefix, Object... arguments) {
         ByteString.Output stdout = ByteString.newOutput();

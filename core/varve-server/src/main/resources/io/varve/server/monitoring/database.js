@@ -14,7 +14,12 @@ async function showResult(id, pendingChildren) {
   }
 }
 
+export function clearResults(...ids) {
+  ids.forEach((id) => getElement(id).replaceChildren());
+}
+
 export function showDatabase(database) {
+  if (getElement("outcome-database").value !== database) clearResults("outcome");
   getElement("database").value = database;
   getElement("outcome-database").value = database;
   showResult("transactions", loadTransactions(database));
@@ -74,25 +79,33 @@ async function loadTransactions(database, afterId) {
 /** Returns a color, a state and an explanation. */
 async function loadOutcome(request) {
   try {
-    return describeOutcome((await callOperation("get_outcome", request)).outcome);
+    return describeOutcome((await callOperation("get_outcome", request)).outcome, request.request_id);
   } catch (error) {
+    if (error.code === "DATABASE_NOT_FOUND") return ["failure", "No such database", "Check its name. This says nothing about the job."];
     if (error.code !== "LEDGER_EXPIRED") throw error;
     return ["warning", "Unknown", `It may have committed. ${error.message}`];
   }
 }
 
-function describeOutcome({ state, response, log_position: logPosition }) {
+function describeCommit({ receipt, undone }, isDropped, requestId) {
+  if (!receipt) return ["success", "Committed", "The request took effect."];
+  const laterChange = isDropped ? " The database was dropped since." : undone ? " A later version undid its changes." : "";
+  const commit = `Version ${receipt.version}, at ${formatTime(receipt.commit_time_ms)}.${laterChange}`;
+  if (requestId && receipt.request_id !== requestId.toLowerCase()) {
+    return ["warning", "Committed by another request", `This request had no effect. Request ${receipt.request_id || "without an id"} committed its key: ${commit}`];
+  }
+  return [laterChange ? "warning" : "success", "Committed", commit];
+}
+
+function describeOutcome({ state, response, database_dropped: isDropped }, requestId) {
   switch (state) {
-    case "COMMITTED": {
-      const { receipt } = response;
-      return ["success", "Committed", receipt ? `Version ${receipt.version}, at ${formatTime(receipt.commit_time_ms)}.` : "The request took effect."];
-    }
+    case "COMMITTED":
+      return describeCommit(response, isDropped, requestId);
     case "REFUSED":
       return ["failure", "Refused", `It had no effect. ${response.failure.code}: ${response.failure.message}`];
     case "CANCELLED":
-      return ["failure", "Cancelled", "It had no effect, and no earlier attempt can take effect."];
+      return ["failure", "Cancelled", "It had no effect, and no earlier attempt can take effect. A new call may still commit the key."];
     case "NOT_FOUND":
-      if (logPosition !== "0") return ["warning", "Fenced", "A call with this key was refused or cancelled. A later call may still commit."];
       return ["warning", "Not found", "No commit is recorded in this database. An attempt may still arrive and commit."];
     default:
       throw new Error(`Outcome state ${state} is unknown`);

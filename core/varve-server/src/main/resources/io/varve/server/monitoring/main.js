@@ -1,6 +1,6 @@
 import { callOperation, fetchJson, hasToken, setToken } from "./api.js";
 import { createChart } from "./chart.js";
-import { showDatabase, showOutcome } from "./database.js";
+import { clearResults, showDatabase, showOutcome } from "./database.js";
 import { createBadge, createElement, createLink, createTable, formatNumber, getElement, handleSubmit, updateChildren } from "./dom.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -79,6 +79,13 @@ function setLoginVisible(isVisible) {
   getElement("dashboard").hidden = isVisible;
 }
 
+/** The next token may have fewer permissions. */
+function clearSession() {
+  clearResults("outcome", "transactions", "history", "busiest");
+  getElement("outcome-form").reset();
+  getElement("database-form").reset();
+}
+
 async function pollStatus() {
   try {
     const [report, { cluster }] = await Promise.all([fetchJson("status/report"), callOperation("get_cluster_status", {})]);
@@ -88,6 +95,7 @@ async function pollStatus() {
     showError("");
   } catch (error) {
     if (error.code === "UNAUTHENTICATED") {
+      clearSession();
       setLoginVisible(true);
       showError(hasToken() ? "The node refused the token." : "");
       return;
@@ -107,4 +115,7 @@ handleSubmit("database-form", () => showDatabase(getElement("database").value));
 handleSubmit("outcome-form", () =>
   showOutcome(getElement("outcome-database").value, getElement("outcome-field").value, getElement("outcome-identity").value),
 );
+// An answer beside a changed query would look like the answer to that query.
+getElement("outcome-form").addEventListener("input", () => clearResults("outcome"));
+getElement("database-form").addEventListener("input", () => clearResults("transactions", "history"));
 pollStatus();

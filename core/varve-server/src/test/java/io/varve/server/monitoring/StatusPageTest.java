@@ -9,7 +9,11 @@ import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.security.Token;
 import io.varve.server.NodeServer;
+import io.varve.server.security.Grant;
+import io.varve.server.security.GrantsFile;
+import io.varve.server.security.Permission;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,11 +56,46 @@ class StatusPageTest {
                     .matches("M[0-9.,MLh]+");
             assertThat(browser.driver().manage().logs().get(LogType.BROWSER))
                     .as("script errors and policy violations")
-                    .allMatch(entry -> entry.getMessage().matches(".* status of 40[13] .*"));
+                    .allMatch(entry ->
+                            entry.getMessage().matches(".* status of 40[13] .*|.*/v1/get_outcome .* status of 404 .*"));
 
             node.close();
             browser.waitForText("#error", "out of date");
             assertThat(browser.findElement("#readiness").getText()).isEmpty();
+        }
+    }
+
+    @Test
+    void narrowerTokenSeesNothingThatTheRevokedTokenRead(@TempDir Path directory) throws Exception {
+        try (Browser browser = Browser.start(directory);
+                MonitoredCluster cluster = new MonitoredCluster(directory)) {
+            Token revokedToken = Token.generate();
+            Path grantsFile = directory.resolve("grants.json");
+            GrantsFile.addGrant(grantsFile, revokedToken, Grant.forAllDatabases("revoked", Permission.READ));
+            NodeServer node = cluster.startNode(EngineOptions.DEFAULT);
+            try (VarveClient client = cluster.connectClient(node)) {
+                client.createDatabase("other-tenant");
+                client.getDatabase("other-tenant")
+                        .newCommit()
+                        .addBlock("events", CONTENT)
+                        .idempotencyKey("other-job")
+                        .commit();
+            }
+            browser.driver().get("http://" + node.getHttpAddress() + "/");
+            browser.waitForText("#login", "requires a token");
+            browser.submitText("#token", revokedToken.getSecret());
+            browser.waitForText("#nodes", "this node");
+            browser.submitText("#database", "other-tenant");
+            browser.waitForText("#history", "other-job");
+            browser.submitText("#outcome-identity", "other-job");
+            browser.waitForText("#outcome", "Version 1,");
+
+            GrantsFile.removeGrant(grantsFile, "revoked");
+            browser.waitForText("#login", "requires a token");
+            browser.submitText("#token", MonitoredCluster.TENANT_TOKEN.getSecret());
+            browser.waitForText("#nodes", "this node");
+            assertThat(browser.driver().getPageSource()).doesNotContain("other-job", "other-tenant", "Version 1,");
+            assertThat(browser.findElement("#database").getDomProperty("value")).isEmpty();
         }
     }
 
@@ -99,9 +138,27 @@ class StatusPageTest {
         browser.submitText("#outcome-identity", "unused");
         browser.waitForText("#outcome", "Not found");
         browser.submitText("#outcome-identity", "refused");
-        browser.waitForText("#outcome", "Fenced");
+        browser.waitForText("#outcome", "Cancelled");
         browser.findElement("option[value=request_id]").click();
         browser.submitText("#outcome-identity", refusedId.toString());
         browser.waitForText("#outcome", "VERSION_CONFLICT");
+
+        RequestId committedId = RequestId.generate();
+        database.newCommit()
+                .addBlock("events", CONTENT)
+                .idempotencyKey("refused")
+                .requestId(committedId)
+                .commit();
+        browser.submitText("#outcome-identity", refusedId.toString());
+        assertThat(browser.waitForText("#outcome", "Committed by another request"))
+                .contains(committedId.toString());
+        browser.submitText("#outcome-identity", committedId.toString());
+        browser.waitForText("#outcome", "Committed Version 13,");
+
+        browser.findElement("#outcome-database").sendKeys("-misspelled");
+        assertThat(browser.findElement("#outcome").getText()).isEmpty();
+        browser.findElement("option[value=idempotency_key]").click();
+        browser.submitText("#outcome-identity", "job-7");
+        browser.waitForText("#outcome", "No such database");
     }
 }
