@@ -1,86 +1,99 @@
 package io.varve.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import io.varve.engine.format.RestoreEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.protocol.v1.LocatedBlock;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a table's live and removed blocks, from one index state, into the blocks of one version in id order. */
 final class BlockCursor {
+    private static final long NO_BLOCK_ID = Long.MAX_VALUE;
+
     private final IndexView view;
     private final byte[] tableKey;
-    private final long firstBlockId;
     private final Lineage lineage;
-    private final Queue<Lineage.Span> spans;
-    private @Nullable Cursor liveCursor;
-    private @Nullable Cursor removedCursor;
-    private @Nullable LocatedBlock liveBlock;
-    private @Nullable LocatedBlock removedBlock;
+    private final Source live = new Source(Family.BLOCKS);
+    private final Source removed = new Source(Family.REMOVED_BLOCKS);
+    private Lineage.Span span;
 
+    /** All lower ids are done. */
+    private long minBlockId;
+
+    /** Also loads the first pages. */
     BlockCursor(IndexView view, byte[] tableKey, long firstBlockId, Lineage lineage) {
         this.view = view;
         this.tableKey = tableKey;
-        this.firstBlockId = firstBlockId;
         this.lineage = lineage;
-        this.spans = lineage.getSpansFrom(firstBlockId);
+        minBlockId = firstBlockId;
+        span = lineage.findSpanOfBlock(firstBlockId);
+        view.prefetch(live::seekSpan, removed::seekSpan);
     }
 
-    /** Returns the next block, or null after the last one. */
+    /** Returns the next block, or null after the last one or at the end of {@code budget}. */
     @Nullable
-    LocatedBlock nextBlock() {
-        while (!spans.isEmpty()) {
-            LocatedBlock block = nextBlockOfSpan(spans.element());
-            if (block == null) {
-                spans.remove();
-                liveCursor = null;
-                removedCursor = null;
-            } else if (lineage.containsBlock(block)) {
-                return block;
+    LocatedBlock nextBlock(PageBudget budget) {
+        while (budget.tryContinue()) {
+            Source source = live.blockId < removed.blockId ? live : removed;
+            RestoreEntry next = span.next();
+            long blockId = source.blockId;
+            boolean isInSpan = blockId < (next == null ? NO_BLOCK_ID : next.getFirstBlockId());
+            LocatedBlock block = isInSpan ? source.readBlock(budget) : null;
+            // Block ids increase with versions, so the first block of a later version ends the span.
+            if (isInSpan && (block == null || block.getBlock().getAddedVersion() <= span.lastVersion())) {
+                minBlockId = blockId;
+                source.advance();
+                if (block != null && lineage.containsBlock(block)) {
+                    return block;
+                }
+            } else if (next == null) {
+                return null;
+            } else {
+                budget.recordSeek();
+                minBlockId = Math.max(minBlockId, next.getFirstBlockId());
+                span = lineage.findSpan(next.getVersion());
+                view.prefetch(live::seekSpan, removed::seekSpan);
             }
         }
         return null;
     }
 
-    private @Nullable LocatedBlock nextBlockOfSpan(Lineage.Span span) {
-        if (liveCursor == null) {
-            view.prefetch(() -> advanceLive(span), () -> advanceRemoved(span));
-        }
-        boolean isLiveNext = removedBlock == null
-                || (liveBlock != null
-                        && liveBlock.getBlock().getId()
-                                < removedBlock.getBlock().getId());
-        LocatedBlock block = isLiveNext ? liveBlock : removedBlock;
-        // Block ids increase with versions, so the first block of a later version ends the span.
-        if (block == null || block.getBlock().getAddedVersion() > span.lastVersion()) {
-            return null;
-        }
-        if (isLiveNext) {
-            advanceLive(span);
-        } else {
-            advanceRemoved(span);
-        }
-        return block;
+    /** Returns the key from which another cursor returns all blocks that this one has not. */
+    byte[] getNextKey() {
+        return Keys.append(tableKey, minBlockId);
     }
 
-    private void advanceLive(Lineage.Span span) {
-        if (liveCursor == null) {
-            liveCursor = view.scan(Family.BLOCKS, encodeFirstKey(span), Keys.getPrefixEnd(tableKey));
-        }
-        liveBlock = liveCursor.next() ? Blocks.LIVE_BLOCKS.parseValue(liveCursor.getValue()) : null;
-    }
+    private final class Source {
+        private final Family family;
+        private @Nullable Cursor cursor;
+        long blockId;
 
-    private void advanceRemoved(Lineage.Span span) {
-        if (removedCursor == null) {
-            removedCursor = view.scanAbove(
-                    Family.REMOVED_BLOCKS, encodeFirstKey(span), Keys.getPrefixEnd(tableKey), span.lastVersion());
+        Source(Family family) {
+            this.family = family;
         }
-        removedBlock = removedCursor.next() ? Blocks.decodeRemovedBlock(removedCursor.getValue()) : null;
-    }
 
-    private byte[] encodeFirstKey(Lineage.Span span) {
-        return Keys.append(tableKey, Math.max(firstBlockId, span.firstBlockId()));
+        void seekSpan() {
+            byte[] endKey = Keys.getPrefixEnd(tableKey);
+            cursor = family == Family.BLOCKS
+                    ? view.scan(family, getNextKey(), endKey)
+                    : view.scanAbove(family, getNextKey(), endKey, span.lastVersion());
+            advance();
+        }
+
+        void advance() {
+            Cursor entries = requireNonNull(cursor);
+            blockId = entries.nextIncludingHidden() ? Blocks.decodeBlockId(entries.getKey()) : NO_BLOCK_ID;
+        }
+
+        @Nullable
+        LocatedBlock readBlock(PageBudget budget) {
+            Cursor entries = requireNonNull(cursor);
+            budget.recordEntry(entries);
+            return entries.isHidden() ? null : Blocks.decodeBlock(family, entries.getValue());
+        }
     }
 }

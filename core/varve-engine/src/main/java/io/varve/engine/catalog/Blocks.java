@@ -33,25 +33,25 @@ public final class Blocks {
         ListBlocks list = request.getListBlocks();
         IndexView view = query.getView();
         byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), list.getTable());
-        long requestedId = Math.max(list.getAfterBlockId(), list.getAfterBlockId() + 1);
+        long requestedId = decodeBlockId(query.selectStartKey(Keys.append(tableKey, Math.max(list.getAfterBlockId(), Math.max(0, list.getAfterBlockId() + 1)))));
         OpenTable table = openTable(
                 query,
                 request.getDatabase(),
                 list.getTable(),
                 list.getVersion(),
-                lineage -> new BlockCursor(view, tableKey, requestedId, lineage).nextBlock());
+                lineage -> new BlockCursor(view, tableKey, requestedId, lineage).getNextKey());
         TableDefinition definition = table.definition();
         BlockCursor cursor =
                 new BlockCursor(view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), table.lineage());
-        BlockPage.Builder page = BlockPage.newBuilder().setTable(Tables.describeTable(list.getTable(), definition));
+        BlockPage.Builder page = BlockPage.newBuilder().setTable(Tables.describeTable(view, list.getTable(), tableKey, definition));
         PageBudget budget = new PageBudget(list.getLimit());
-        for (LocatedBlock block = cursor.nextBlock();
+        for (LocatedBlock block = cursor.nextBlock(budget);
                 block != null && budget.tryAdd(block.getBlock());
-                block = cursor.nextBlock()) {
+                block = cursor.nextBlock(budget)) {
             page.addBlocks(block.getBlock());
         }
         return Response.newBuilder()
-                .setBlockPage(page.setHasMore(budget.isExceeded()))
+                .setBlockPage(page.setHasMore(budget.finishPage(query, cursor.getNextKey())))
                 .build();
     }
 
@@ -131,7 +131,11 @@ public final class Blocks {
         return family == Family.BLOCKS ? LIVE_BLOCKS.parseValue(value) : decodeRemovedBlock(value);
     }
 
-    static LocatedBlock decodeRemovedBlock(ByteString value) {
+    static long decodeBlockId(byte[] key) {
+return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+}
+
+private static LocatedBlock decodeRemovedBlock(ByteString value) {
         return LIVE_BLOCKS.parseValue(value.substring(Long.BYTES)).toBuilder()
                 .addRemovedVersions(value.asReadOnlyByteBuffer().getLong())
                 .build();

@@ -3,14 +3,13 @@ package io.varve.engine.catalog;
 import static io.varve.engine.catalog.Tables.hashMetadata;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.DatabaseEntry;
-import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
+import io.varve.engine.state.IncompleteCommitException;
 import io.varve.engine.state.Keys;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
@@ -26,6 +25,7 @@ import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TableDelta;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one commit: checks its preconditions and writes the records of the next version. */
@@ -66,6 +66,13 @@ public final class Committer {
         return new Committer(decision, request.getDatabase(), database, /* isStepped= */ true).writeVersion(request);
     }
 
+    /** Without this, the decision would start again for each table whose pages are not cached. */
+    private void prefetchHeads(Commit commit) {
+        view.prefetch(Stream.concat(commit.getChangesList().stream().map(TableChange::getTable), commit.getTablesUnchanged().getTablesList().stream())
+                .<Runnable>map(table -> () -> Tables.findHead(view, name, database, Tables.encodeTableKey(name, table)))
+                .toList());
+    }
+
     private void checkPreconditions(Commit commit) {
         if (commit.hasExpectedVersion()) {
             Databases.checkVersion(name, database, commit.getExpectedVersion());
@@ -89,6 +96,9 @@ public final class Committer {
 
     private Response writeVersion(Request request) {
         Commit commit = request.getCommit();
+        if (commit.getChangesCount() + commit.getTablesUnchanged().getTablesCount() > 1) {
+            prefetchHeads(commit);
+        }
         checkPreconditions(commit);
         Iterator<BlockLocation> locations = BlockRegistry.registerBlocks(decision, request);
         if (isStepped && request.getInternal().getUploadsCount() > 0) {
@@ -167,25 +177,12 @@ public final class Committer {
         if (delta.getCreated() || delta.getTruncated() || delta.getDropped()) {
             head.setFirstBlockId(nextBlockId);
         }
-        ByteString metadata = change.getMetadata();
-        if (!change.hasMetadata() && !delta.getCreated() && !delta.getDropped()) {
-            metadata = requireNonNull(Tables.DEFINITIONS.get(
-                            view, Tables.encodeDefinitionKey(tableKey, head.getDefinitionVersion())))
-                    .getMetadata();
-        } else {
+        boolean keepsMetadata = !change.hasMetadata() && !delta.getCreated() && !delta.getDropped();
+        if (!keepsMetadata) {
             head.setMetadataRequired(change.getMetadataRequired());
         }
-        head.setDefinitionVersion(version)
-                .setMetadataHash(hashMetadata(metadata))
-                .setDropped(delta.getDropped());
-        TableDefinition definition = TableDefinition.newBuilder()
-                .setVersion(version)
-                .setFirstBlockId(head.getFirstBlockId())
-                .setMetadata(metadata)
-                .setMetadataRequired(head.getMetadataRequired())
-                .setDropped(delta.getDropped())
-                .build();
-        Tables.DEFINITIONS.put(decision.getBatch(), Tables.encodeDefinitionKey(tableKey, version), definition);
+        head.setDropped(delta.getDropped());
+        Tables.putDefinition(decision.getBatch(), tableKey, head, version, keepsMetadata ? null : change.getMetadata());
     }
 
     private void removeBlocks(TableChange change, byte[] tableKey, long firstBlockId) {

@@ -3,7 +3,6 @@ package io.varve.engine.catalog;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.engine.format.DatabaseEntry;
-import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
@@ -13,6 +12,7 @@ import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.DatabasePage;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.ListDatabases;
@@ -66,21 +66,20 @@ public final class Databases {
     public static Response listDatabases(Query query, Request request) {
         query.requireWholeLog();
         ListDatabases list = request.getListDatabases();
-        Cursor cursor = query.getView()
-                .scan(Family.DATABASES, Keys.getPrefixEnd(Keys.encode(list.getAfterDatabase())), Keys.getNamesEnd());
-        PageBudget budget = new PageBudget(list.getLimit());
+        PageScan scan = new PageScan(query, Family.DATABASES, Keys.getPrefixEnd(Keys.encode(list.getAfterDatabase())), Keys.getNamesEnd(), list.getLimit());
         DatabasePage.Builder page = DatabasePage.newBuilder();
-        while (!budget.isExceeded() && cursor.next()) {
-            DatabaseEntry database = DATABASES.parseValue(cursor.getValue());
-            if (!database.getDropped() && budget.tryAdd(database)) {
-                page.addDatabasesBuilder()
-                        .setName(Keys.decodeName(cursor.getKey(), 0))
+        while (scan.next()) {
+            DatabaseEntry database = DATABASES.parseValue(scan.getValue());
+            if (!database.getDropped()) {
+                DatabaseDescriptor.Builder descriptor = DatabaseDescriptor.newBuilder()
+                        .setName(Keys.decodeName(scan.getKey(), 0))
                         .setVersion(database.getVersion())
                         .setCommitTimeMs(database.getCommitTimeMs());
+                scan.addEntry(descriptor.build(), page::addDatabases);
             }
         }
         return Response.newBuilder()
-                .setDatabasePage(page.setHasMore(budget.isExceeded()))
+                .setDatabasePage(page.setHasMore(scan.finishPage()))
                 .build();
     }
 

@@ -1,5 +1,7 @@
 package io.varve.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
@@ -12,12 +14,15 @@ import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the index entries of a database name that no retained version needs. Every future version derives from a
@@ -35,7 +40,7 @@ final class GarbageScan {
             Family.MANIFESTS,
             Family.RESTORES,
             Family.TAGS,
-            Family.TAGGED_VERSIONS);
+            Family.TAGGED_VERSIONS, Family.TABLE_METADATA);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -51,7 +56,7 @@ final class GarbageScan {
     private final byte[] databaseKey;
     private final DatabaseEntry database;
     private final Retention retention;
-    private final NavigableSet<Long> restoreVersions = new TreeSet<>();
+    private @Nullable NavigableSet<Long> restoreVersions;
     private final Map<Long, Lineage> lineages = new HashMap<>();
     private final Map<TableVersion, Optional<TableDefinition>> definitions = new HashMap<>();
 
@@ -64,8 +69,7 @@ final class GarbageScan {
         this.databaseKey = Keys.encode(name);
         this.database = database;
         this.retention = new Retention(view, name, database);
-        Lineage.scanRestores(view, name, database)
-                .forEachRemaining(restore -> restoreVersions.add(restore.getVersion()));
+        
     }
 
     /** Returns the garbage among at most {@code maxWorkCount} entries from {@code continuation}, initially empty. */
@@ -116,7 +120,7 @@ final class GarbageScan {
             case BLOCKS, REMOVED_BLOCKS ->
                 isBlockNeeded(
                         Keys.decodeName(key, databaseKey.length), Blocks.decodeBlock(entry.family(), entry.value()));
-            case TABLE_DEFINITIONS ->
+            case TABLE_DEFINITIONS, TABLE_METADATA ->
                 isDefinitionNeeded(Keys.decodeName(key, databaseKey.length), Versions.decodeVersion(key));
             case MANIFESTS -> isManifestNeeded(Versions.decodeVersion(key));
             case TABLE_HEADS ->
@@ -149,7 +153,7 @@ final class GarbageScan {
         return isInRetainedVersion(
                 version,
                 lineage -> findDefinition(table, lineage)
-                        .filter(definition -> definition.getVersion() == version)
+                        .filter(definition -> definition.getVersion() == version || definition.getMetadataVersion() == version)
                         .isPresent());
     }
 
@@ -164,10 +168,28 @@ final class GarbageScan {
             if (isInVersion.test(lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key)))) {
                 return true;
             }
-            Long nextRestore = restoreVersions.higher(version);
+            Long nextRestore = getRestoreVersions().higher(version);
             version = nextRestore == null ? null : retention.findCeiling(nextRestore);
         }
         return false;
+    }
+
+    /** Omits retained restores that equal an earlier retained version or another retained restore. */
+    private NavigableSet<Long> getRestoreVersions() {
+        if (restoreVersions == null) {
+            NavigableSet<Long> versions = new TreeSet<>();
+            Set<Long> sources = new HashSet<>();
+            long horizon = Retention.getHorizon(database);
+            Lineage.scanRestores(view, name, database).forEachRemaining(restore -> {
+                if (restore.getVersion() < horizon) {
+                    versions.add(requireNonNull(retention.findCeiling(restore.getVersion())));
+                } else if (restore.getSourceVersion() < horizon && sources.add(restore.getSourceVersion())) {
+                    versions.add(restore.getVersion());
+                }
+            });
+            restoreVersions = versions;
+        }
+        return restoreVersions;
     }
 
     private Optional<TableDefinition> findDefinition(String table, Lineage lineage) {

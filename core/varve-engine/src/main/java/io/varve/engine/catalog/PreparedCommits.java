@@ -11,7 +11,6 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.IncompleteCommitException;
 import io.varve.engine.state.Keys;
-import java.nio.ByteBuffer;
 
 /** Recognizes and undoes the steps of a commit that {@link SteppedCommitter} has not finished. */
 public final class PreparedCommits {
@@ -27,7 +26,7 @@ public final class PreparedCommits {
     /** Returns whether the entry {@code key} of {@link Family#BLOCKS} belongs to an unfinished commit. */
     public static boolean isUncommitted(IndexView view, byte[] key) {
         DatabaseEntry database = requireNonNull(Databases.findEntry(view, Keys.decodeName(key, 0)));
-        return decodeBlockId(key) >= getFirstUncommittedId(database);
+        return Blocks.decodeBlockId(key) >= getFirstUncommittedId(database);
     }
 
     /**
@@ -71,11 +70,9 @@ public final class PreparedCommits {
                         headVersion);
         while (!decision.isStepFull() && cursor.next()) {
             Blocks.undoLastRemoval(decision.getBatch(), cursor.getKey(), cursor.getValue());
-            table.setNextUndoBlockId(decodeBlockId(cursor.getKey()) + 1);
+            table.setNextUndoBlockId(Blocks.decodeBlockId(cursor.getKey()) + 1);
         }
     }
 
-    private static long decodeBlockId(byte[] key) {
-        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
-    }
+    
 }

@@ -1,12 +1,14 @@
 package io.varve.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
-import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
@@ -24,6 +26,9 @@ public final class Tables {
     static final StateFamily<TableDefinition> DEFINITIONS =
             new StateFamily<>(Family.TABLE_DEFINITIONS, TableDefinition.parser());
 
+    /** Every read of a table loads its definition, so larger metadata has an entry of its own. */
+    private static final int MAX_INLINE_METADATA_BYTES = 4 << 10;
+
     private Tables() {}
 
     public static Response listTables(Query query, Request request) {
@@ -32,25 +37,29 @@ public final class Tables {
         Versions.getHeader(query, request.getDatabase(), list.getVersion());
         Lineage lineage = Lineage.load(view, request.getDatabase(), list.getVersion());
         byte[] databaseKey = Keys.encode(request.getDatabase());
-        PageBudget budget = new PageBudget(list.getLimit());
+        byte[] afterKey = Keys.append(databaseKey, list.getAfterTable());
+        PageScan scan = new PageScan(query, Family.TABLE_DEFINITIONS, Keys.getPrefixEnd(afterKey), Keys.getPrefixEnd(databaseKey), list.getLimit());
         TablePage.Builder page = TablePage.newBuilder();
-        String table = list.getAfterTable();
-        while (!budget.isExceeded()) {
-            Cursor nextTable = view.scan(
-                    Family.TABLE_DEFINITIONS,
-                    Keys.getPrefixEnd(Keys.append(databaseKey, table)),
-                    Keys.getPrefixEnd(databaseKey));
-            if (!nextTable.next()) {
-                break;
+        while (scan.next()) {
+            String table = Keys.decodeName(scan.getKey(), databaseKey.length);
+            byte[] tableKey = Keys.append(databaseKey, table);
+            long version = Versions.decodeVersion(scan.getKey());
+            long memberVersion = lineage.findFloor(version);
+            if (memberVersion >= 0 && memberVersion < version) {
+                scan.skipTo(encodeDefinitionKey(tableKey, memberVersion));
+                continue;
             }
-            table = Keys.decodeName(nextTable.getKey(), databaseKey.length);
-            TableDefinition definition = findDefinition(view, Keys.append(databaseKey, table), lineage);
-            if (definition != null && budget.tryAdd(definition)) {
-                page.addTables(describeTable(table, definition));
+            scan.skipTo(Keys.getPrefixEnd(tableKey));
+            TableDefinition definition = DEFINITIONS.parseValue(scan.getValue());
+            if (memberVersion == version && !definition.getDropped()) {
+                if (definition.getMetadataVersion() != 0) {
+                    scan.recordSeek();
+                }
+                scan.addEntry(describeTable(view, table, tableKey, definition), page::addTables);
             }
         }
         return Response.newBuilder()
-                .setTablePage(page.setHasMore(budget.isExceeded()))
+                .setTablePage(page.setHasMore(scan.finishPage()))
                 .build();
     }
 
@@ -91,7 +100,8 @@ public final class Tables {
                         .setChangedVersion(database.getRestoreVersion())
                         .setDefinitionVersion(definition.getVersion())
                         .setFirstBlockId(definition.getFirstBlockId())
-                        .setMetadataHash(hashMetadata(definition.getMetadata()))
+                        .setMetadataVersion(definition.getMetadataVersion())
+.setMetadataHash(definition.getMetadataVersion() == 0 ? hashMetadata(definition.getMetadata()) : definition.getMetadataHash())
                         .setMetadataRequired(definition.getMetadataRequired())
                         .build();
     }
@@ -100,11 +110,47 @@ public final class Tables {
         return metadata.isEmpty() ? metadata : BlockCodec.hashContent(metadata.toByteArray());
     }
 
-    static TableDescriptor describeTable(String table, TableDefinition definition) {
+    /**
+     * Writes the definition that {@code head} describes, and makes it the head's. With null {@code metadata}, it refers to
+     * the head's metadata, which it neither reads nor copies.
+     */
+    static void putDefinition(WriteBatch batch, byte[] tableKey, TableHead.Builder head, long version, @Nullable ByteString metadata) {
+        byte[] key = encodeDefinitionKey(tableKey, version);
+        TableDefinition.Builder definition = TableDefinition.newBuilder()
+                .setVersion(version)
+                .setFirstBlockId(head.getFirstBlockId())
+                .setMetadataRequired(head.getMetadataRequired())
+                .setDropped(head.getDropped());
+        if (metadata != null && metadata.size() > MAX_INLINE_METADATA_BYTES) {
+            batch.put(Family.TABLE_METADATA, key, metadata.toByteArray());
+            head.setMetadataHash(hashMetadata(metadata)).setMetadataVersion(version);
+        } else if (metadata != null) {
+            definition.setMetadata(metadata);
+            head.setMetadataHash(hashMetadata(metadata)).clearMetadataVersion();
+        } else if (head.getMetadataVersion() == 0 && !head.getMetadataHash().isEmpty()) {
+            head.setMetadataVersion(head.getDefinitionVersion());
+        }
+        if (head.getMetadataVersion() != 0) {
+            definition.setMetadataVersion(head.getMetadataVersion()).setMetadataHash(head.getMetadataHash());
+        }
+        head.setDefinitionVersion(version);
+        DEFINITIONS.put(batch, key, definition.build());
+    }
+
+    private static ByteString readMetadata(IndexView view, byte[] tableKey, TableDefinition definition) {
+        if (definition.getMetadataVersion() == 0) {
+            return definition.getMetadata();
+        }
+        byte[] key = encodeDefinitionKey(tableKey, definition.getMetadataVersion());
+        ByteString large = view.get(Family.TABLE_METADATA, key);
+        return large != null ? large : requireNonNull(DEFINITIONS.get(view, key)).getMetadata();
+    }
+
+    static TableDescriptor describeTable(IndexView view, String table, byte[] tableKey, TableDefinition definition) {
         return TableDescriptor.newBuilder()
                 .setName(table)
-                .setMetadata(definition.getMetadata())
-                .build();
+                .setMetadata(readMetadata(view, tableKey, definition))
+.build();
     }
 
     static byte[] encodeTableKey(String database, String table) {

@@ -1,6 +1,5 @@
 package io.varve.engine.catalog;
 
-import com.google.common.collect.Streams;
 import io.varve.engine.format.Counter;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.index.Cursor;
@@ -18,7 +17,6 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TagDescriptor;
 import io.varve.protocol.v1.TagPage;
-import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -72,13 +70,13 @@ public final class Tags {
         String name = request.getDatabase();
         byte[] afterKey = encodeKey(
                 name, Versions.getHead(query, name), request.getListTags().getAfterName());
-        Iterator<TagDescriptor> tags =
-                TAGS.scanValues(query.getView(), Keys.getPrefixEnd(afterKey), Keys.getPrefixEnd(Keys.encode(name)));
-        PageBudget budget = new PageBudget(request.getListTags().getLimit());
+        PageScan scan = new PageScan(query, Family.TAGS, Keys.getPrefixEnd(afterKey), Keys.getPrefixEnd(Keys.encode(name)), request.getListTags().getLimit());
         TagPage.Builder page = TagPage.newBuilder();
-        Streams.stream(tags).takeWhile(budget::tryAdd).forEach(page::addTags);
+        while (scan.next()) {
+            scan.addEntry(TAGS.parseValue(scan.getValue()), page::addTags);
+        }
         return Response.newBuilder()
-                .setTagPage(page.setHasMore(budget.isExceeded()))
+                .setTagPage(page.setHasMore(scan.finishPage()))
                 .build();
     }
 

@@ -7,6 +7,12 @@ public interface Cursor {
     /** Moves to the next entry, initially the first, and returns whether there is one. */
     boolean next();
 
+    /** Like {@link #next}, but also stops at the entries that it would skip, so that the caller can bound its work. */
+    boolean nextIncludingHidden();
+
+    /** Returns whether the current entry is deleted or below the scan's version bound. Only its key is valid then. */
+    boolean isHidden();
+
     /** Returns a copy of the current key. */
     byte[] getKey();
 

@@ -30,10 +30,18 @@ final class ScanCursor implements Cursor {
 
     @Override
     public boolean next() {
+        while (nextIncludingHidden()) {
+            if (!isHidden()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public boolean nextIncludingHidden() {
         try {
-            do {
-                hasEntry = entries.next();
-            } while (hasEntry && !isVisible());
+            hasEntry = entries.next();
             return hasEntry;
         } catch (CacheMissException e) {
             runCursors.forEach(RunCursor::readAhead);
@@ -53,7 +61,8 @@ final class ScanCursor implements Cursor {
         return entries.wrapValue();
     }
 
-    private boolean isVisible() {
-        return !entries.isTombstone() && (versionBound == UNBOUNDED || entries.getVersion() > versionBound);
+    @Override
+public boolean isHidden() {
+return entries.isTombstone() || (versionBound != UNBOUNDED && entries.getVersion() <= versionBound);
     }
 }

@@ -20,7 +20,7 @@ import java.util.List;
 
 /** The staged batches of transactions. An entry holds the only reference to its objects until the commit. */
 public final class Journals {
-    private static final StateFamily<JournalEntry> ENTRIES = new StateFamily<>(Family.JOURNALS, JournalEntry.parser());
+    static final StateFamily<JournalEntry> ENTRIES = new StateFamily<>(Family.JOURNALS, JournalEntry.parser());
 
     private Journals() {}
 

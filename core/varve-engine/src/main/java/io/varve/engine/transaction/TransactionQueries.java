@@ -1,9 +1,9 @@
 package io.varve.engine.transaction;
 
-import com.google.common.collect.Streams;
 import io.varve.engine.catalog.Databases;
-import io.varve.engine.catalog.PageBudget;
-import io.varve.engine.format.JournalEntry;
+import io.varve.engine.catalog.PageScan;
+import io.varve.engine.index.Family;
+import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.protocol.v1.BatchPage;
 import io.varve.protocol.v1.ListBatches;
@@ -28,14 +28,16 @@ public final class TransactionQueries {
         Databases.getDatabase(query.getView(), request.getDatabase());
         ListTransactions list = request.getListTransactions();
         long timeMillis = query.getShardTimeMillis();
-        PageBudget budget = new PageBudget(list.getLimit());
+        String name = request.getDatabase();
+        byte[] afterKey = new TransactionKey(name, list.getAfterId()).encodeKey();
+        PageScan scan = new PageScan(query, Family.OPEN_TRANSACTIONS, Keys.getPrefixEnd(afterKey), Keys.getPrefixEnd(Keys.encode(name)), list.getLimit());
         TransactionPage.Builder page = TransactionPage.newBuilder();
-        TransactionState.scanOpen(query.getView(), request.getDatabase(), list.getAfterId())
-                .map(transaction -> transaction.toDescriptor(timeMillis))
-                .takeWhile(budget::tryAdd)
-                .forEach(page::addTransactions);
+        while (scan.next()) {
+            TransactionState transaction = new TransactionState(name, TransactionState.OPEN.parseValue(scan.getValue()));
+            scan.addEntry(transaction.toDescriptor(timeMillis), page::addTransactions);
+        }
         return Response.newBuilder()
-                .setTransactionPage(page.setHasMore(budget.isExceeded()))
+                .setTransactionPage(page.setHasMore(scan.finishPage()))
                 .build();
     }
 
@@ -44,14 +46,13 @@ public final class TransactionQueries {
         ListBatches list = request.getListBatches();
         TransactionKey key = new TransactionKey(request.getDatabase(), list.getTransactionId());
         TransactionState.load(query.getView(), key).requireOpen();
-        PageBudget budget = new PageBudget(list.getLimit());
+        PageScan scan = new PageScan(query, Family.JOURNALS, key.encodeBatchKey(list.getFirstIndex()), Keys.getPrefixEnd(key.encodeKey()), list.getLimit());
         BatchPage.Builder page = BatchPage.newBuilder();
-        Streams.stream(Journals.scanEntries(query.getView(), key, list.getFirstIndex()))
-                .map(JournalEntry::getBatch)
-                .takeWhile(budget::tryAdd)
-                .forEach(page::addBatches);
+        while (scan.next()) {
+            scan.addEntry(Journals.ENTRIES.parseValue(scan.getValue()).getBatch(), page::addBatches);
+        }
         return Response.newBuilder()
-                .setBatchPage(page.setHasMore(budget.isExceeded()))
+                .setBatchPage(page.setHasMore(scan.finishPage()))
                 .build();
     }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of one transaction's entry, for use within one decision or query. */
 final class TransactionState {
-    private static final StateFamily<TransactionEntry> OPEN =
+    static final StateFamily<TransactionEntry> OPEN =
             new StateFamily<>(Family.OPEN_TRANSACTIONS, TransactionEntry.parser());
     private static final StateFamily<TransactionEntry> CLOSED =
             new StateFamily<>(Family.CLOSED_TRANSACTIONS, TransactionEntry.parser());

@@ -16,7 +16,6 @@ import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
-import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.GetSnapshot;
@@ -37,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** One shard on a memory store in virtual time, with any number of processes. */
 final class ShardFixture {
@@ -49,7 +49,8 @@ final class ShardFixture {
 
     private final EngineOptions options;
     private final ObjectFormat format;
-    private int nodeCount;
+    long indexCacheBytes = 1 << 20;
+private int nodeCount;
 
     ShardFixture(long seed, EngineOptions options) {
         this.environment = new VirtualEnvironment(seed);
@@ -136,7 +137,7 @@ final class ShardFixture {
 
         private TestNode(String id, MemoryPool memoryPool) {
             shard = new Shard(
-                    new ShardContext(client, new IndexCache(1 << 20, environment), options, id, id + ":1", memoryPool),
+                    new ShardContext(client, new IndexCache(indexCacheBytes, environment), options, id, id + ":1", memoryPool),
                     0,
                     this);
         }
@@ -180,26 +181,26 @@ final class ShardFixture {
         }
 
         List<String> readTable(long version) {
-            Response page = readFromStore(newRequest()
-                    .setListBlocks(ListBlocks.newBuilder().setTable(TABLE).setVersion(version)));
-            assertThat(page.hasBlockPage()).as("%s", page).isTrue();
-            return page.getBlockPage().getBlocksList().stream()
-                    .map(block -> readBlock(version, block))
-                    .toList();
+            return listBlocks(version, this::readFromStore).stream().map(block -> readBlock(version, block)).toList();
         }
 
         List<ByteString> listHashes(long version) {
-            List<ByteString> hashes = new ArrayList<>();
+            return listBlocks(version, this::execute).stream().map(BlockDescriptor::getContentHash).toList();
+        }
+
+        private List<BlockDescriptor> listBlocks(long version, Function<Request.Builder, Response> reader) {
+            List<BlockDescriptor> blocks = new ArrayList<>();
             ListBlocks.Builder list = ListBlocks.newBuilder().setTable(TABLE).setVersion(version);
-            BlockPage page;
+            Response page;
             do {
-                page = execute(newRequest().setListBlocks(list)).getBlockPage();
-                for (BlockDescriptor block : page.getBlocksList()) {
-                    hashes.add(block.getContentHash());
+                page = reader.apply(newRequest().setListBlocks(list));
+                assertThat(page.hasBlockPage()).as("%s", page.getFailure()).isTrue();
+                for (BlockDescriptor block : page.getBlockPage().getBlocksList()) {
+                    blocks.add(block);
                     list.setAfterBlockId(block.getId());
                 }
-            } while (page.getHasMore());
-            return hashes;
+            } while (page.getBlockPage().getHasMore());
+            return blocks;
         }
 
         private String readBlock(long version, BlockDescriptor block) {
