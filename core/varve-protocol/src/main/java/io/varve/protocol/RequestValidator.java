@@ -149,11 +149,11 @@ public final class RequestValidator {
         checkLimit("Table count", changes.size(), Limits.MAX_TABLES_PER_COMMIT);
         Set<String> tables = new HashSet<>();
         int blockCount = 0;
-int metadataBytes = 0;
+        int metadataBytes = 0;
         long contentBytes = 0;
         for (TableChange change : changes) {
             validateChange(change);
-metadataBytes += change.getMetadata().size();
+            metadataBytes += change.getMetadata().size();
             checkArgument(tables.add(change.getTable()), "Table '%s' has more than one change", change.getTable());
             for (NewBlock block : change.getAddedBlocksList()) {
                 validateBlock(block, isUploaded);
@@ -164,7 +164,7 @@ metadataBytes += change.getMetadata().size();
                     change.getStagedBlockCount() + change.getAddedBlocksCount() + change.getRemovedBlockIdsCount();
         }
         checkLimit("Metadata size in bytes of all tables", metadataBytes, Limits.MAX_TABLE_METADATA_BYTES_PER_COMMIT);
-checkLimit("Block count", blockCount, Limits.MAX_BLOCKS_PER_COMMIT);
+        checkLimit("Block count", blockCount, Limits.MAX_BLOCKS_PER_COMMIT);
         checkArgument(
                 contentBytes <= Limits.MAX_UNCOMPRESSED_REQUEST_BYTES,
                 "Uncompressed size in bytes of all blocks is %s; the limit is %s",

@@ -26,7 +26,7 @@ final class IsolationWorkload extends Workload {
             names = "--floods",
             paramLabel = "NAME",
             split = ",",
-            description = "Any of contention, blocks, mixed_blocks, large_commits and commits. Default: all.")
+            description = "Any of ${COMPLETION-CANDIDATES}, in either case. Default: all.")
     private List<Flood> floods = List.of(Flood.values());
 
     @Option(

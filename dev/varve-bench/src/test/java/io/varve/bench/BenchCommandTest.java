@@ -127,7 +127,7 @@ class BenchCommandTest {
         "hot --block-size 5000000, Block sizes are 5000000",
         "peak --rate 1e9, above the limit",
         "peak --histogram file, add --rate",
-        "isolation --duration 5s, 5 floods need at least 12 s",
+        "isolation --duration 5s, 16 floods need at least 34 s",
         "aged --versions 5, expected 10000 to",
         "index --blocks 5, multiple of 1000000",
         "read --scan-mib 0, expected 32 to",

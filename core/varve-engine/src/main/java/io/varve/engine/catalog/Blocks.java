@@ -33,7 +33,8 @@ public final class Blocks {
         ListBlocks list = request.getListBlocks();
         IndexView view = query.getView();
         byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), list.getTable());
-        long requestedId = decodeBlockId(query.selectStartKey(Keys.append(tableKey, Math.max(list.getAfterBlockId(), Math.max(0, list.getAfterBlockId() + 1)))));
+        long requestedId = decodeBlockId(query.selectStartKey(Keys.append(
+                tableKey, Math.max(list.getAfterBlockId(), Math.max(0, list.getAfterBlockId() + 1)))));
         OpenTable table = openTable(
                 query,
                 request.getDatabase(),
@@ -43,7 +44,8 @@ public final class Blocks {
         TableDefinition definition = table.definition();
         BlockCursor cursor =
                 new BlockCursor(view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), table.lineage());
-        BlockPage.Builder page = BlockPage.newBuilder().setTable(Tables.describeTable(view, list.getTable(), tableKey, definition));
+        BlockPage.Builder page =
+                BlockPage.newBuilder().setTable(Tables.describeTable(view, list.getTable(), tableKey, definition));
         PageBudget budget = new PageBudget(list.getLimit());
         for (LocatedBlock block = cursor.nextBlock(budget);
                 block != null && budget.tryAdd(block.getBlock());
@@ -132,10 +134,10 @@ public final class Blocks {
     }
 
     static long decodeBlockId(byte[] key) {
-return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
-}
+        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+    }
 
-private static LocatedBlock decodeRemovedBlock(ByteString value) {
+    private static LocatedBlock decodeRemovedBlock(ByteString value) {
         return LIVE_BLOCKS.parseValue(value.substring(Long.BYTES)).toBuilder()
                 .addRemovedVersions(value.asReadOnlyByteBuffer().getLong())
                 .build();

@@ -68,7 +68,9 @@ public final class Committer {
 
     /** Without this, the decision would start again for each table whose pages are not cached. */
     private void prefetchHeads(Commit commit) {
-        view.prefetch(Stream.concat(commit.getChangesList().stream().map(TableChange::getTable), commit.getTablesUnchanged().getTablesList().stream())
+        view.prefetch(Stream.concat(
+                        commit.getChangesList().stream().map(TableChange::getTable),
+                        commit.getTablesUnchanged().getTablesList().stream())
                 .<Runnable>map(table -> () -> Tables.findHead(view, name, database, Tables.encodeTableKey(name, table)))
                 .toList());
     }

@@ -66,7 +66,12 @@ public final class Databases {
     public static Response listDatabases(Query query, Request request) {
         query.requireWholeLog();
         ListDatabases list = request.getListDatabases();
-        PageScan scan = new PageScan(query, Family.DATABASES, Keys.getPrefixEnd(Keys.encode(list.getAfterDatabase())), Keys.getNamesEnd(), list.getLimit());
+        PageScan scan = new PageScan(
+                query,
+                Family.DATABASES,
+                Keys.getPrefixEnd(Keys.encode(list.getAfterDatabase())),
+                Keys.getNamesEnd(),
+                list.getLimit());
         DatabasePage.Builder page = DatabasePage.newBuilder();
         while (scan.next()) {
             DatabaseEntry database = DATABASES.parseValue(scan.getValue());

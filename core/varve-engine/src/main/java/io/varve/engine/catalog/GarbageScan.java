@@ -40,7 +40,8 @@ final class GarbageScan {
             Family.MANIFESTS,
             Family.RESTORES,
             Family.TAGS,
-            Family.TAGGED_VERSIONS, Family.TABLE_METADATA);
+            Family.TAGGED_VERSIONS,
+            Family.TABLE_METADATA);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -69,7 +70,6 @@ final class GarbageScan {
         this.databaseKey = Keys.encode(name);
         this.database = database;
         this.retention = new Retention(view, name, database);
-        
     }
 
     /** Returns the garbage among at most {@code maxWorkCount} entries from {@code continuation}, initially empty. */
@@ -153,7 +153,8 @@ final class GarbageScan {
         return isInRetainedVersion(
                 version,
                 lineage -> findDefinition(table, lineage)
-                        .filter(definition -> definition.getVersion() == version || definition.getMetadataVersion() == version)
+                        .filter(definition ->
+                                definition.getVersion() == version || definition.getMetadataVersion() == version)
                         .isPresent());
     }
 

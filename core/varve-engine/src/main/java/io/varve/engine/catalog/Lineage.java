@@ -29,7 +29,11 @@ final class Lineage {
      *
      * @param next the restore that starts the following span, or null in the newest span
      */
-    record Span(long firstVersion, long lastVersion, long firstBlockId, @Nullable RestoreEntry next) {}
+    record Span(
+            long firstVersion,
+            long lastVersion,
+            long firstBlockId,
+            @Nullable RestoreEntry next) {}
 
     private final IndexView view;
     private final String name;
@@ -75,7 +79,9 @@ final class Lineage {
         }
         RestoreEntry first = findSkipTarget(parent);
         RestoreEntry second = first == null ? null : findSkipTarget(first);
-        if (first != null && second != null && parent.getDepth() - first.getDepth() == first.getDepth() - second.getDepth()) {
+        if (first != null
+                && second != null
+                && parent.getDepth() - first.getDepth() == first.getDepth() - second.getDepth()) {
             return restore.setDepth(parent.getDepth() + 1).setSkipVersion(second.getVersion());
         }
         return restore.setDepth(parent.getDepth() + 1).setSkipVersion(parent.getVersion());
@@ -123,7 +129,8 @@ final class Lineage {
         if (maxVersion >= database.getRestoreVersion()) {
             return getRestore(database.getRestoreVersion());
         }
-        RestoreEntry restore = RESTORES.getFirst(view, Versions.encodeKey(name, maxVersion), Versions.encodeKey(name, database.getFirstVersion()));
+        RestoreEntry restore = RESTORES.getFirst(
+                view, Versions.encodeKey(name, maxVersion), Versions.encodeKey(name, database.getFirstVersion()));
         if (restore != null) {
             restores.put(restore.getVersion(), restore);
         }
@@ -135,12 +142,15 @@ final class Lineage {
     }
 
     private RestoreEntry getRestore(long restoreVersion) {
-        return restores.computeIfAbsent(restoreVersion, key -> requireNonNull(RESTORES.get(view, Versions.encodeKey(name, key))));
+        return restores.computeIfAbsent(
+                restoreVersion, key -> requireNonNull(RESTORES.get(view, Versions.encodeKey(name, key))));
     }
 
     /** Returns the highest member that does not exceed {@code maxVersion}, or -1. */
     long findFloor(long maxVersion) {
-        return maxVersion < database.getFirstVersion() ? -1 : Math.min(maxVersion, findSpan(maxVersion).lastVersion());
+        return maxVersion < database.getFirstVersion()
+                ? -1
+                : Math.min(maxVersion, findSpan(maxVersion).lastVersion());
     }
 
     boolean containsVersion(long candidate) {

@@ -73,6 +73,4 @@ public final class PreparedCommits {
             table.setNextUndoBlockId(Blocks.decodeBlockId(cursor.getKey()) + 1);
         }
     }
-
-    
 }

@@ -23,9 +23,9 @@ public final class Restorer {
         new Retention(decision.getView(), name, database).checkRetained(restore.getVersion());
         PreparedCommits.undoIfPresent(decision, name, database);
         long version = database.getVersion() + 1;
-        RestoreEntry entry = new Lineage(decision.getView(), name, database, restore.getVersion()).newRestore()
+        RestoreEntry entry = new Lineage(decision.getView(), name, database, restore.getVersion())
+                .newRestore()
                 .setVersion(version)
-                
                 .setFirstBlockId(database.getNextBlockId())
                 .build();
         Lineage.RESTORES.put(decision.getBatch(), Versions.encodeKey(name, version), entry);

@@ -38,7 +38,12 @@ public final class Tables {
         Lineage lineage = Lineage.load(view, request.getDatabase(), list.getVersion());
         byte[] databaseKey = Keys.encode(request.getDatabase());
         byte[] afterKey = Keys.append(databaseKey, list.getAfterTable());
-        PageScan scan = new PageScan(query, Family.TABLE_DEFINITIONS, Keys.getPrefixEnd(afterKey), Keys.getPrefixEnd(databaseKey), list.getLimit());
+        PageScan scan = new PageScan(
+                query,
+                Family.TABLE_DEFINITIONS,
+                Keys.getPrefixEnd(afterKey),
+                Keys.getPrefixEnd(databaseKey),
+                list.getLimit());
         TablePage.Builder page = TablePage.newBuilder();
         while (scan.next()) {
             String table = Keys.decodeName(scan.getKey(), databaseKey.length);
@@ -101,7 +106,10 @@ public final class Tables {
                         .setDefinitionVersion(definition.getVersion())
                         .setFirstBlockId(definition.getFirstBlockId())
                         .setMetadataVersion(definition.getMetadataVersion())
-.setMetadataHash(definition.getMetadataVersion() == 0 ? hashMetadata(definition.getMetadata()) : definition.getMetadataHash())
+                        .setMetadataHash(
+                                definition.getMetadataVersion() == 0
+                                        ? hashMetadata(definition.getMetadata())
+                                        : definition.getMetadataHash())
                         .setMetadataRequired(definition.getMetadataRequired())
                         .build();
     }
@@ -114,7 +122,8 @@ public final class Tables {
      * Writes the definition that {@code head} describes, and makes it the head's. With null {@code metadata}, it refers to
      * the head's metadata, which it neither reads nor copies.
      */
-    static void putDefinition(WriteBatch batch, byte[] tableKey, TableHead.Builder head, long version, @Nullable ByteString metadata) {
+    static void putDefinition(
+            WriteBatch batch, byte[] tableKey, TableHead.Builder head, long version, @Nullable ByteString metadata) {
         byte[] key = encodeDefinitionKey(tableKey, version);
         TableDefinition.Builder definition = TableDefinition.newBuilder()
                 .setVersion(version)
@@ -143,14 +152,16 @@ public final class Tables {
         }
         byte[] key = encodeDefinitionKey(tableKey, definition.getMetadataVersion());
         ByteString large = view.get(Family.TABLE_METADATA, key);
-        return large != null ? large : requireNonNull(DEFINITIONS.get(view, key)).getMetadata();
+        return large != null
+                ? large
+                : requireNonNull(DEFINITIONS.get(view, key)).getMetadata();
     }
 
     static TableDescriptor describeTable(IndexView view, String table, byte[] tableKey, TableDefinition definition) {
         return TableDescriptor.newBuilder()
                 .setName(table)
                 .setMetadata(readMetadata(view, tableKey, definition))
-.build();
+                .build();
     }
 
     static byte[] encodeTableKey(String database, String table) {

@@ -70,7 +70,12 @@ public final class Tags {
         String name = request.getDatabase();
         byte[] afterKey = encodeKey(
                 name, Versions.getHead(query, name), request.getListTags().getAfterName());
-        PageScan scan = new PageScan(query, Family.TAGS, Keys.getPrefixEnd(afterKey), Keys.getPrefixEnd(Keys.encode(name)), request.getListTags().getLimit());
+        PageScan scan = new PageScan(
+                query,
+                Family.TAGS,
+                Keys.getPrefixEnd(afterKey),
+                Keys.getPrefixEnd(Keys.encode(name)),
+                request.getListTags().getLimit());
         TagPage.Builder page = TagPage.newBuilder();
         while (scan.next()) {
             scan.addEntry(TAGS.parseValue(scan.getValue()), page::addTags);

@@ -38,8 +38,8 @@ public enum Family {
     /** The transactions to expire, clean up or forget, by due time. */
     TRANSACTION_TIMERS(23, Access.RANGE),
     /** The table metadata that is too large for its definition. */
- TABLE_METADATA(40, Access.RANGE),
-/** The key prefixes to sweep, by due time. */
+    TABLE_METADATA(40, Access.RANGE),
+    /** The key prefixes to sweep, by due time. */
     SWEEPS(12, Access.RANGE);
 
     /** How a family is read, which decides what its files carry and what stays cached. */

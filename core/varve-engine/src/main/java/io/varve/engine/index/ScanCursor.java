@@ -62,7 +62,7 @@ final class ScanCursor implements Cursor {
     }
 
     @Override
-public boolean isHidden() {
-return entries.isTombstone() || (versionBound != UNBOUNDED && entries.getVersion() <= versionBound);
+    public boolean isHidden() {
+        return entries.isTombstone() || (versionBound != UNBOUNDED && entries.getVersion() <= versionBound);
     }
 }

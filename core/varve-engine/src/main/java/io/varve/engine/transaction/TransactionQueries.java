@@ -30,10 +30,16 @@ public final class TransactionQueries {
         long timeMillis = query.getShardTimeMillis();
         String name = request.getDatabase();
         byte[] afterKey = new TransactionKey(name, list.getAfterId()).encodeKey();
-        PageScan scan = new PageScan(query, Family.OPEN_TRANSACTIONS, Keys.getPrefixEnd(afterKey), Keys.getPrefixEnd(Keys.encode(name)), list.getLimit());
+        PageScan scan = new PageScan(
+                query,
+                Family.OPEN_TRANSACTIONS,
+                Keys.getPrefixEnd(afterKey),
+                Keys.getPrefixEnd(Keys.encode(name)),
+                list.getLimit());
         TransactionPage.Builder page = TransactionPage.newBuilder();
         while (scan.next()) {
-            TransactionState transaction = new TransactionState(name, TransactionState.OPEN.parseValue(scan.getValue()));
+            TransactionState transaction =
+                    new TransactionState(name, TransactionState.OPEN.parseValue(scan.getValue()));
             scan.addEntry(transaction.toDescriptor(timeMillis), page::addTransactions);
         }
         return Response.newBuilder()
@@ -46,7 +52,12 @@ public final class TransactionQueries {
         ListBatches list = request.getListBatches();
         TransactionKey key = new TransactionKey(request.getDatabase(), list.getTransactionId());
         TransactionState.load(query.getView(), key).requireOpen();
-        PageScan scan = new PageScan(query, Family.JOURNALS, key.encodeBatchKey(list.getFirstIndex()), Keys.getPrefixEnd(key.encodeKey()), list.getLimit());
+        PageScan scan = new PageScan(
+                query,
+                Family.JOURNALS,
+                key.encodeBatchKey(list.getFirstIndex()),
+                Keys.getPrefixEnd(key.encodeKey()),
+                list.getLimit());
         BatchPage.Builder page = BatchPage.newBuilder();
         while (scan.next()) {
             scan.addEntry(Journals.ENTRIES.parseValue(scan.getValue()).getBatch(), page::addBatches);

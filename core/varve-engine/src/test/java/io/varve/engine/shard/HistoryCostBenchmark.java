@@ -46,10 +46,12 @@ class HistoryCostBenchmark {
         histories.put("rollbacks", LongHistory::addRollbacks);
         histories.put("deleted_tags", LongHistory::addDeletedTags);
         histories.put("dropped_databases", LongHistory::addDroppedDatabases);
-        histories.put("closed_transactions", (history, count) -> history.addTransactions(count, Limits.MIN_LEASE_MILLIS));
+        histories.put(
+                "closed_transactions", (history, count) -> history.addTransactions(count, Limits.MIN_LEASE_MILLIS));
         histories.put("open_transactions", (history, count) -> history.addTransactions(count, Limits.MAX_LEASE_MILLIS));
         System.out.println("history,size,operation,warm_ms,longest_turn_ms,cold_round_trips");
-        histories.forEach((name, builder) -> IntStream.of(SIZE, 10 * SIZE).forEach(size -> measureHistory(name, builder, size)));
+        histories.forEach(
+                (name, builder) -> IntStream.of(SIZE, 10 * SIZE).forEach(size -> measureHistory(name, builder, size)));
     }
 
     private static void measureHistory(String name, ObjIntConsumer<LongHistory> builder, int size) {
@@ -63,13 +65,21 @@ class HistoryCostBenchmark {
         long version = history.getVersion();
         for (Request.Builder operation : List.of(
                 fixture.newRequest().setListTables(ListTables.newBuilder().setVersion(version)),
-                fixture.newRequest().setListBlocks(ListBlocks.newBuilder().setTable(ShardFixture.TABLE).setVersion(version)),
-                fixture.newRequest().setReadBlock(ReadBlock.newBuilder().setTable(ShardFixture.TABLE).setVersion(version).setBlockId(1)),
+                fixture.newRequest()
+                        .setListBlocks(ListBlocks.newBuilder()
+                                .setTable(ShardFixture.TABLE)
+                                .setVersion(version)),
+                fixture.newRequest()
+                        .setReadBlock(ReadBlock.newBuilder()
+                                .setTable(ShardFixture.TABLE)
+                                .setVersion(version)
+                                .setBlockId(1)),
                 fixture.newRequest().setListHistory(ListHistory.newBuilder().setLimit(10)),
                 fixture.newRequest().setListTags(ListTags.getDefaultInstance()),
                 fixture.newRequest().setListDatabases(ListDatabases.getDefaultInstance()),
                 fixture.newRequest().setListTransactions(ListTransactions.getDefaultInstance()),
-                fixture.newRequest().setEstimateRelease(EstimateRelease.newBuilder().setBeforeVersion(version)),
+                fixture.newRequest()
+                        .setEstimateRelease(EstimateRelease.newBuilder().setBeforeVersion(version)),
                 fixture.newRequest().setExpireVersions(ExpireVersions.getDefaultInstance()),
                 fixture.newCommit("next"),
                 history.newRestore(version))) {
@@ -82,26 +92,36 @@ class HistoryCostBenchmark {
     }
 
     /** Takes the best of several runs, because background tasks and collections share the thread. */
-    private static String measureOperation(ShardFixture fixture, ShardFixture.TestNode leader, Request.Builder request) {
+    private static String measureOperation(
+            ShardFixture fixture, ShardFixture.TestNode leader, Request.Builder request) {
         long startNanos = fixture.environment.nanoTime();
         timeTasks(fixture, leader, request);
         long roundTripCount = (fixture.environment.nanoTime() - startNanos) / STORE_LATENCY.toNanos();
-        List<LongSummaryStatistics> runs = Stream.generate(() -> timeTasks(fixture, leader, request)).limit(REPEAT_COUNT).toList();
-        return String.format(Locale.ROOT, "%s,%.2f,%.2f,%d", request.getOperationCase(),
+        List<LongSummaryStatistics> runs = Stream.generate(() -> timeTasks(fixture, leader, request))
+                .limit(REPEAT_COUNT)
+                .toList();
+        return String.format(
+                Locale.ROOT,
+                "%s,%.2f,%.2f,%d",
+                request.getOperationCase(),
                 runs.stream().mapToLong(LongSummaryStatistics::getSum).min().orElseThrow() / 1e6,
                 runs.stream().mapToLong(LongSummaryStatistics::getMax).min().orElseThrow() / 1e6,
                 roundTripCount);
     }
 
-    private static LongSummaryStatistics timeTasks(ShardFixture fixture, ShardFixture.TestNode leader, Request.Builder request) {
-        CompletableFuture<Response> response = leader.shard.executeAsLeader(request.setRequestId(fixture.newRequest().getRequestId()).build());
+    private static LongSummaryStatistics timeTasks(
+            ShardFixture fixture, ShardFixture.TestNode leader, Request.Builder request) {
+        CompletableFuture<Response> response = leader.shard.executeAsLeader(
+                request.setRequestId(fixture.newRequest().getRequestId()).build());
         LongSummaryStatistics taskNanos = new LongSummaryStatistics();
         Stopwatch stopwatch = Stopwatch.createStarted();
-        fixture.environment.runUntil(() -> {
-            taskNanos.accept(stopwatch.elapsed().toNanos());
-            stopwatch.reset().start();
-            return response.isDone();
-        }, Duration.ofMinutes(2));
+        fixture.environment.runUntil(
+                () -> {
+                    taskNanos.accept(stopwatch.elapsed().toNanos());
+                    stopwatch.reset().start();
+                    return response.isDone();
+                },
+                Duration.ofMinutes(2));
         assertThat(response.join().getFailure().getMessage()).isEmpty();
         return taskNanos;
     }

@@ -40,7 +40,8 @@ final class LongHistory {
 
     Request.Builder newTableCommit(int firstIndex, int count, TableChange.Builder change) {
         Request.Builder request = fixture.newRequest();
-        IntStream.range(firstIndex, firstIndex + count).forEach(index -> request.getCommitBuilder().addChanges(change.setTable("a" + index)));
+        IntStream.range(firstIndex, firstIndex + count)
+                .forEach(index -> request.getCommitBuilder().addChanges(change.setTable("a" + index)));
         return request;
     }
 
@@ -50,9 +51,13 @@ final class LongHistory {
 
     void addRemovedBlocks(int count) {
         for (int first = 0; first < count; first += BATCH_SIZE) {
-            long firstId = leader.execute(fixture.newCommit(Collections.nCopies(BATCH_SIZE, "x").toArray(String[]::new))).getReceipt().getFirstBlockId();
+            long firstId = leader.execute(fixture.newCommit(
+                            Collections.nCopies(BATCH_SIZE, "x").toArray(String[]::new)))
+                    .getReceipt()
+                    .getFirstBlockId();
             Request.Builder removal = fixture.newCommit();
-            LongStream.range(firstId, firstId + BATCH_SIZE).forEach(removal.getCommitBuilder().getChangesBuilder(0)::addRemovedBlockIds);
+            LongStream.range(firstId, firstId + BATCH_SIZE)
+                    .forEach(removal.getCommitBuilder().getChangesBuilder(0)::addRemovedBlockIds);
             sendRequests(1, index -> removal);
         }
     }
@@ -64,23 +69,41 @@ final class LongHistory {
     /** Each restore undoes the commit before it, so the latest version descends from all of them. */
     void addRollbacks(int count) {
         long version = getVersion();
-        sendRequests(2 * count, index -> index % 2 == 0 ? fixture.newCommit("undone") : newRestore(version + index - 1));
+        sendRequests(
+                2 * count, index -> index % 2 == 0 ? fixture.newCommit("undone") : newRestore(version + index - 1));
     }
 
     void addDeletedTags(int count) {
-        sendRequests(2 * count, index -> index % 2 == 0
-                ? fixture.newRequest().setCreateTag(CreateTag.newBuilder().setName("a" + index).setVersion(1))
-                : fixture.newRequest().setDeleteTag(DeleteTag.newBuilder().setName("a" + (index - 1))));
+        sendRequests(
+                2 * count,
+                index -> index % 2 == 0
+                        ? fixture.newRequest()
+                                .setCreateTag(CreateTag.newBuilder()
+                                        .setName("a" + index)
+                                        .setVersion(1))
+                        : fixture.newRequest()
+                                .setDeleteTag(DeleteTag.newBuilder().setName("a" + (index - 1))));
     }
 
     /** Their names sort before that of the fixture's database. */
     void addDroppedDatabases(int count) {
-        sendRequests(count, index -> fixture.newRequest().setDatabase("a" + index).setCreateDatabase(CreateDatabase.getDefaultInstance()));
-        sendRequests(count, index -> fixture.newRequest().setDatabase("a" + index).setDropDatabase(DropDatabase.getDefaultInstance()));
+        sendRequests(
+                count,
+                index -> fixture.newRequest()
+                        .setDatabase("a" + index)
+                        .setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        sendRequests(
+                count,
+                index -> fixture.newRequest()
+                        .setDatabase("a" + index)
+                        .setDropDatabase(DropDatabase.getDefaultInstance()));
     }
 
     void addTransactions(int count, int leaseMillis) {
-        sendRequests(count, index -> fixture.newRequest().setBeginTransaction(BeginTransaction.newBuilder().setLeaseMs(leaseMillis)));
+        sendRequests(
+                count,
+                index -> fixture.newRequest()
+                        .setBeginTransaction(BeginTransaction.newBuilder().setLeaseMs(leaseMillis)));
     }
 
     Request.Builder newRestore(long version) {
@@ -88,7 +111,9 @@ final class LongHistory {
     }
 
     long getVersion() {
-        return leader.execute(fixture.newRequest().setGetSnapshot(GetSnapshot.getDefaultInstance())).getSnapshot().getVersion();
+        return leader.execute(fixture.newRequest().setGetSnapshot(GetSnapshot.getDefaultInstance()))
+                .getSnapshot()
+                .getVersion();
     }
 
     /** Sends one at a time, because a cache miss would reorder concurrent requests. */

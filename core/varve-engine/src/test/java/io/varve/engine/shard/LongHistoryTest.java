@@ -27,10 +27,13 @@ class LongHistoryTest {
         history.addDroppedTables(10_000);
         history.addRemovedBlocks(20_000);
         long version = leader.execute(fixture.newCommit("kept")).getReceipt().getVersion();
-        Request.Builder listTables = fixture.newRequest().setListTables(ListTables.newBuilder().setVersion(version));
+        Request.Builder listTables =
+                fixture.newRequest().setListTables(ListTables.newBuilder().setVersion(version));
 
         assertThat(List.of(leader.execute(listTables), fixture.startNode().readFromStore(listTables)))
-                .allSatisfy(response -> assertThat(response.getTablePage().getTablesList()).extracting(TableDescriptor::getName).containsExactly(ShardFixture.TABLE));
+                .allSatisfy(response -> assertThat(response.getTablePage().getTablesList())
+                        .extracting(TableDescriptor::getName)
+                        .containsExactly(ShardFixture.TABLE));
         assertThat(leader.listHashes(version)).hasSize(1);
         assertThat(leader.readTable(version)).containsExactly("kept");
     }
@@ -38,10 +41,12 @@ class LongHistoryTest {
     @Test
     void listingStopsAtItsDeadline() {
         history.addDroppedTables(10_000);
-        Request.Builder listTables = fixture.newRequest().setListTables(ListTables.newBuilder().setVersion(history.getVersion()));
+        Request.Builder listTables =
+                fixture.newRequest().setListTables(ListTables.newBuilder().setVersion(history.getVersion()));
         ShardFixture.TestNode successor = startColdLeader();
 
-        assertThat(successor.execute(listTables.setTimeoutMs(150)).getFailure().getMessage()).contains("timeout_ms");
+        assertThat(successor.execute(listTables.setTimeoutMs(150)).getFailure().getMessage())
+                .contains("timeout_ms");
     }
 
     @Test
@@ -64,12 +69,25 @@ class LongHistoryTest {
         leader.execute(history.newRestore(1));
         ShardFixture.TestNode successor = startColdLeader();
 
-        long version = successor.execute(history.newTableCommit(0, 20, TableChange.newBuilder().setTruncate(true).setExpectedMetadata(metadata))).getReceipt().getVersion();
+        long version = successor
+                .execute(history.newTableCommit(
+                        0, 20, TableChange.newBuilder().setTruncate(true).setExpectedMetadata(metadata)))
+                .getReceipt()
+                .getVersion();
 
-        assertThat(fixture.environment.await(successor.shard.readStatistics()).orElseThrow().memoryTableBytes()).isLessThan(20 << 10);
-        successor.execute(fixture.newRequest().setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(version)));
+        assertThat(fixture.environment
+                        .await(successor.shard.readStatistics())
+                        .orElseThrow()
+                        .memoryTableBytes())
+                .isLessThan(20 << 10);
+        successor.execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(version)));
         fixture.environment.runFor(Duration.ofMinutes(2));
-        assertThat(successor.execute(fixture.newRequest().setListTables(ListTables.newBuilder().setVersion(version))).getTablePage().getTablesList())
+        assertThat(successor
+                        .execute(fixture.newRequest()
+                                .setListTables(ListTables.newBuilder().setVersion(version)))
+                        .getTablePage()
+                        .getTablesList())
                 .isNotEmpty()
                 .allMatch(table -> table.getMetadata().equals(metadata));
     }

@@ -50,7 +50,7 @@ final class ShardFixture {
     private final EngineOptions options;
     private final ObjectFormat format;
     long indexCacheBytes = 1 << 20;
-private int nodeCount;
+    private int nodeCount;
 
     ShardFixture(long seed, EngineOptions options) {
         this.environment = new VirtualEnvironment(seed);
@@ -137,7 +137,8 @@ private int nodeCount;
 
         private TestNode(String id, MemoryPool memoryPool) {
             shard = new Shard(
-                    new ShardContext(client, new IndexCache(indexCacheBytes, environment), options, id, id + ":1", memoryPool),
+                    new ShardContext(
+                            client, new IndexCache(indexCacheBytes, environment), options, id, id + ":1", memoryPool),
                     0,
                     this);
         }
@@ -181,11 +182,15 @@ private int nodeCount;
         }
 
         List<String> readTable(long version) {
-            return listBlocks(version, this::readFromStore).stream().map(block -> readBlock(version, block)).toList();
+            return listBlocks(version, this::readFromStore).stream()
+                    .map(block -> readBlock(version, block))
+                    .toList();
         }
 
         List<ByteString> listHashes(long version) {
-            return listBlocks(version, this::execute).stream().map(BlockDescriptor::getContentHash).toList();
+            return listBlocks(version, this::execute).stream()
+                    .map(BlockDescriptor::getContentHash)
+                    .toList();
         }
 
         private List<BlockDescriptor> listBlocks(long version, Function<Request.Builder, Response> reader) {

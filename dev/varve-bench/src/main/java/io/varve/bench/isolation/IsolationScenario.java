@@ -15,7 +15,6 @@ import io.varve.bench.summary.LoadSummary;
 import io.varve.simulator.LatencyProfile;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +28,7 @@ public final class IsolationScenario implements Scenario {
     private static final double WARM_UP_SHARE = 0.25;
     private static final long MIN_PHASE_MICROS = 2_000_000;
 
-    private record Phase(String name, Window window, Flooder flooder, Report flooderReport) {}
+    private record Phase(String name, Window window, Flooder flooder, Report flooderReport, Report healthReport) {}
 
     private final LoadSpec load;
     private final Window baseline;
@@ -55,6 +54,7 @@ public final class IsolationScenario implements Scenario {
                     flood.getName(),
                     new Window(startMicros, startMicros + floodWindow.endMicros()),
                     flood.newFlooder(load, floodWindow, scale),
+                    new Report(),
                     new Report()));
         }
     }
@@ -76,11 +76,15 @@ public final class IsolationScenario implements Scenario {
     @Override
     public void runBesideLoad(Deployment deployment, RunClock clock) {
         try {
+            HealthProbe probe = new HealthProbe(deployment);
+            probe.probeUntil(clock, baseline.endMicros() - MIN_PHASE_MICROS / 2);
             List<CompletableFuture<Report>> floods = new ArrayList<>();
             for (Phase phase : phases) {
                 clock.waitUntil(phase.window().startMicros());
                 progress.println("Flooding with " + phase.name());
-                floods.add(LoadRun.runInThread(() -> runFlood(phase)));
+                floods.add(phase.flooder().startFlood().thenApply(phase.flooderReport()::putAll));
+                floods.add(LoadRun.runInThread(() -> phase.healthReport()
+                        .putAll(probe.probeUntil(clock, phase.window().endMicros()))));
             }
             floods.forEach(CompletableFuture::join);
         } finally {
@@ -109,16 +113,9 @@ public final class IsolationScenario implements Scenario {
                     neighbors
                             .toReport("neighbor")
                             .put("neighbor_p99_ratio", neighbors.getMillis(99) / undisturbed.getMillis(99))
+                            .putAll(phase.healthReport())
                             .put("flooder", phase.flooderReport()));
         }
         return report;
-    }
-
-    private static Report runFlood(Phase phase) {
-        try {
-            return phase.flooderReport().putAll(phase.flooder().runFlood());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

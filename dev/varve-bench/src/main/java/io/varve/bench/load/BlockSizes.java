@@ -2,7 +2,6 @@ package io.varve.bench.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.varve.protocol.Limits;
 import java.util.random.RandomGenerator;
 
 /** A distribution of stored, that is compressed, block sizes. */
@@ -10,7 +9,7 @@ public record BlockSizes(Shape shape, int lowBytes, int highBytes) {
     public static final int MIN_BYTES = 64;
 
     /** Leaves 1% below the limit, because the compressed size of a block varies around its nominal size. */
-    public static final int MAX_BYTES = Limits.MAX_STORED_BLOCK_BYTES / 100 * 99;
+    public static final int MAX_BYTES = (4 << 20) / 100 * 99;
 
     private static final double NORMAL_P99 = 2.326;
 

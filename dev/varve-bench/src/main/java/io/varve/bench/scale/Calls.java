@@ -11,13 +11,13 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Sends asynchronous calls from the benchmark's own process. A failed call fails the run. */
-final class Calls {
+public final class Calls {
     private static final int MAX_OPEN_LOOP_CALLS = 1 << 20;
 
     private Calls() {}
 
     /** Runs {@code count} calls, at most {@code concurrency} at once. */
-    static void runClosedLoop(int count, int concurrency, IntFunction<CompletableFuture<?>> call) {
+    public static void runClosedLoop(int count, int concurrency, IntFunction<CompletableFuture<?>> call) {
         Semaphore permits = new Semaphore(concurrency);
         CompletableFuture<Void> failure = new CompletableFuture<>();
         for (int index = 0; index < count && !failure.isDone(); index++) {
@@ -34,7 +34,7 @@ final class Calls {
     }
 
     /** Sends Poisson arrivals until the end of {@code window}, and measures those in it from their scheduled times. */
-    static Latencies runOpenLoop(
+    public static Latencies runOpenLoop(
             RunClock clock, Window window, double callsPerSecond, Supplier<CompletableFuture<?>> call) {
         long[] schedule = LongStream.iterate(
                         clock.getMicros(),
