@@ -29,9 +29,8 @@
       <artifactId>checker-qual</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.varve</groupId>
-      <artifactId>varve-server</artifactId>
-      <scope>test</scope>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.varve</groupId>
-      <artifactId>varve-client</artifactId>
+      <artifactId>varve-table</artifactId>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>

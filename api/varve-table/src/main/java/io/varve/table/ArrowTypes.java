@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.TypeLayout;
 import org.apache.arrow.vector.dictionary.Dictionary;
@@ -112,8 +114,8 @@ final class ArrowTypes {
                                 children.get(0).getChildType(0), children.get(0).getChildType(1)));
             case Struct ->
                 ColumnType.ofStruct(IntStream.range(0, children.size())
-                        .mapToObj(index ->
-                                new Column(field.getChildren().get(index).getName(), children.get(index)))
+                        .mapToObj(index -> new Column(
+                                Objects.toString(field.getChildren().get(index).getName(), ""), children.get(index)))
                         .toList());
             case RunEndEncoded -> children.get(1);
             default -> inferScalarType(arrowType);

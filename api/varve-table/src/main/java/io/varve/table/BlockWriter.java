@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,27 @@ final class BlockWriter implements AutoCloseable {
                 endBlock();
                 drainBlocks(MAX_PENDING_BLOCKS);
             }
+        }
+    }
+
+    void writeRowsExcept(VectorSchemaRoot rows, BitSet omittedRows) {
+        if (omittedRows.isEmpty()) {
+            writeRows(rows, /* isImmutable= */ false);
+            return;
+        }
+        int rowCount =
+                rows.getRowCount() - omittedRows.get(0, rows.getRowCount()).cardinality();
+        try (VectorSchemaRoot remaining = ArrowRows.createRows(
+                schema.columns(),
+                rowCount,
+                allocator,
+                (target, index) -> new VectorAppender(
+                                rows.getVector(index),
+                                target,
+                                schema.columns().get(index).type(),
+                                ArrowRows.NO_DICTIONARIES)
+                        .appendAllExcept(omittedRows))) {
+            writeRows(remaining, /* isImmutable= */ false);
         }
     }
 

@@ -1,9 +1,12 @@
 package io.varve.table;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.protocol.BlockCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.HexFormat;
 import java.util.function.Consumer;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
@@ -25,6 +28,16 @@ final class EncodedBlock {
         return new EncodedBlock(
                 content.array(),
                 BlockStatistics.computeMetadata(ArrowBlock.parseContent(content.array(), content.limit())));
+    }
+
+    /** Omits the schema message, whose stored names a repeated run of a job may be unable to look up. */
+    String hashRows() {
+        ByteBuffer input = ByteBuffer.wrap(content);
+        int start = ArrowMessages.readMessageSize(input) + input.position();
+        return HexFormat.of()
+                .formatHex(BlockCodec.encodeHash(
+                                Hashing.xxh3_128().hashBytesTo128Bits(content, start, content.length - start))
+                        .toByteArray());
     }
 
     /** Returns the size of the stream. {@code sink} must consume each buffer fully. */

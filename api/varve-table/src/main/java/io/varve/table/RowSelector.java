@@ -54,6 +54,9 @@ final class RowSelector {
     /** Begins an attempt on {@code latest}, and returns the blocks that can have a row to delete. */
     Iterable<BlockInfo> selectBlocks(TableSnapshot latest) {
         if (table != null) {
+            // Rows are compared by column name and value, and the matcher reads the first attempt's columns.
+            latest.checkColumns(table.getSchema());
+            latest.checkStoredColumns(table.getSchema(), table.mapToStoredColumns(table.getSchema()));
             // A feed fails on an expired version, which a listing would omit.
             ChangeFeed feed = database.watch(table.getVersion());
             for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < latest.getVersion(); ) {

@@ -6,7 +6,6 @@ import io.varve.client.Database;
 import io.varve.client.Job;
 import io.varve.client.Snapshot;
 import io.varve.protocol.RequestId;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
@@ -56,11 +55,29 @@ public final class Table {
 
     /** Adds a last column, which is null in existing rows. It rewrites no block and disturbs no concurrent append. */
     public CommitResult addColumn(Column column, WriteOptions options) {
-        return changeSchema(List.of("add-column", name, describeColumn(column)), options, base -> {
-            List<Column> columns = new ArrayList<>(base.getSchema().columns());
-            columns.add(column);
-            return new TableSchema(columns).toMetadata();
-        });
+        return changeSchema(
+                List.of("add-column", name, describeColumn(column)), options, schema -> schema.addColumn(column));
+    }
+
+    /** Renames a column. It rewrites no block and disturbs no running append. */
+    public CommitResult renameColumn(String oldName, String newName, WriteOptions options) {
+        return changeSchema(
+                List.of("rename-column", name, oldName, newName),
+                options,
+                schema -> schema.renameColumn(oldName, newName));
+    }
+
+    /** Gives a column a {@code type} to which its own {@link ColumnType#canWidenTo can widen}. It rewrites no block. */
+    public CommitResult widenColumn(String column, ColumnType type, WriteOptions options) {
+        return changeSchema(
+                List.of("widen-column", name, column, type.name()),
+                options,
+                schema -> schema.widenColumn(column, type));
+    }
+
+    /** Removes a column from the schema. Its values stay in each block until a delete or a compaction rewrites that block. */
+    public CommitResult dropColumn(String column, WriteOptions options) {
+        return changeSchema(List.of("drop-column", name, column), options, schema -> schema.dropColumn(column));
     }
 
     /**
@@ -102,11 +119,12 @@ public final class Table {
     }
 
     private CommitResult changeSchema(
-            List<String> arguments, WriteOptions options, Function<TableSnapshot, byte[]> newMetadata) {
+            List<String> arguments, WriteOptions options, UnaryOperator<StoredSchema> change) {
         return commitOnce(arguments, options, commit -> {
             TableSnapshot base = TableSnapshot.open(database.getSnapshot(), name);
             return commit.expectTableMetadata(name, base.getMetadata())
-                    .setRequiredTableMetadata(name, newMetadata.apply(base));
+                    .setRequiredTableMetadata(
+                            name, change.apply(base.getStoredSchema()).toMetadata());
         });
     }
 

@@ -8,9 +8,7 @@ import io.varve.client.CommitResult;
 import io.varve.client.Job;
 import io.varve.client.Snapshot;
 import io.varve.client.VersionConflictException;
-import io.varve.protocol.BlockCodec;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +18,11 @@ public final class TableAppender implements AutoCloseable {
     private final Job job;
     private final String table;
     private final TableSchema schema;
+    private final List<Column> storedColumns;
     private final PendingBlocks blocks;
     private final BlockWriter writer;
-    // The table and the hash of each block. Whether the commit creates the table is not part of the job.
+    // The table, the columns and the hash of each block's rows. Whether the commit creates the table is not part of the
+    // job.
     private final List<String> arguments;
 
     private @Nullable TableSnapshot base;
@@ -39,8 +39,12 @@ public final class TableAppender implements AutoCloseable {
             readBase();
         }
         arguments = new ArrayList<>(List.of("append", table));
+        schema.columns()
+                .forEach(column ->
+                        arguments.add(column.name() + "=" + column.type().toSql()));
+        storedColumns = base == null ? schema.columns() : base.mapToStoredColumns(schema);
         blocks = new PendingBlocks(job);
-        writer = new BlockWriter(schema, schema.columns(), this::addBlock);
+        writer = new BlockWriter(schema, storedColumns, this::addBlock);
     }
 
     /** Copies {@code rows}, which must have the names, types and column order of the appender's schema. */
@@ -96,7 +100,7 @@ public final class TableAppender implements AutoCloseable {
     private CommitResult sendCommit(String message) {
         while (true) {
             if (base != null) {
-                base.checkColumns(schema);
+                base.checkStoredColumns(schema, storedColumns);
             }
             try {
                 return buildCommit(base == null).message(message).commit();
@@ -132,8 +136,7 @@ public final class TableAppender implements AutoCloseable {
 
     private void addBlock(EncodedBlock block) {
         if (job.isRepeatable()) {
-            arguments.add(HexFormat.of()
-                    .formatHex(BlockCodec.hashContent(block.content).toByteArray()));
+            arguments.add(block.hashRows());
         }
         blocks.addBlock(table, block);
     }

@@ -16,11 +16,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /** Replaces blocks. Its commits name the removed blocks and no version, so they conflict with rewrites but never with appends. */
@@ -49,6 +47,7 @@ final class TableRewriter {
     RewriteResult deleteRows(
             String table, TableSchema schema, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher) {
         RowSelector selector = new RowSelector(database, ranges, matcher);
+
         return runJob(List.of("delete", table), snapshot -> {
             TableSnapshot base = TableSnapshot.open(snapshot, table);
             base.checkColumns(schema);
@@ -121,7 +120,7 @@ final class TableRewriter {
         try (BufferAllocator allocator = new RootAllocator();
                 BlockWriter writer = new BlockWriter(
                         base.getSchema(),
-                        base.getSchema().columns(),
+                        base.mapToStoredColumns(base.getSchema()),
                         block -> replacements.addBlock(base.getName(), block))) {
             for (RowBlock block : base.readBlocks(rewrite.blocks())) {
                 Optional<BitSet> deletedRows = rewrite.deletions().apply(block);
@@ -130,35 +129,13 @@ final class TableRewriter {
                     deletedRowCount +=
                             deletedRows.get().get(0, block.getRowCount()).cardinality();
                     try (VectorSchemaRoot rows = block.readRows(base.getSchema().columns(), allocator)) {
-                        writeRemainingRows(rows, deletedRows.get(), writer, allocator);
+                        writer.writeRowsExcept(rows, deletedRows.get());
                     }
                 }
             }
             writer.flushBlocks();
         }
         return new Removal(base, blockIds, deletedRowCount);
-    }
-
-    private static void writeRemainingRows(
-            VectorSchemaRoot rows, BitSet deletedRows, BlockWriter writer, BufferAllocator allocator) {
-        if (deletedRows.isEmpty()) {
-            writer.writeRows(rows, /* isImmutable= */ false);
-            return;
-        }
-        int[] indexes = IntStream.range(0, rows.getRowCount())
-                .filter(row -> !deletedRows.get(row))
-                .toArray();
-        try (VectorSchemaRoot remaining = VectorSchemaRoot.create(rows.getSchema(), allocator)) {
-            for (int column = 0; column < rows.getFieldVectors().size(); column++) {
-                FieldVector source = rows.getVector(column);
-                FieldVector target = remaining.getVector(column);
-                for (int row = 0; row < indexes.length; row++) {
-                    target.copyFromSafe(indexes[row], row, source);
-                }
-            }
-            remaining.setRowCount(indexes.length);
-            writer.writeRows(remaining, /* isImmutable= */ false);
-        }
     }
 
     private static List<BlockInfo> selectSmallBlocks(TableSnapshot base, int maxCount) {

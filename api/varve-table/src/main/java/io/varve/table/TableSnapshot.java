@@ -99,10 +99,30 @@ public final class TableSnapshot {
         Set<Column> columns = new HashSet<>(getSchema().columns());
         for (Column column : expected.columns()) {
             if (!columns.contains(column)) {
-                throw new TableException("The schema is incompatible: table '%s' has no column '%s' of type %s"
-                        .formatted(getName(), column.name(), column.type()));
+                throw describeMissingColumn(column);
             }
         }
+    }
+
+    /** Returns the stored columns in which new blocks hold {@code written}, or throws {@link TableException}. */
+    List<Column> mapToStoredColumns(TableSchema written) {
+        return written.columns().stream()
+                .map(column -> schema.findStoredColumn(column).orElseThrow(() -> describeMissingColumn(column)))
+                .toList();
+    }
+
+    /** Throws {@link TableException} unless the table reads blocks that hold {@code written} as {@code storedColumns}. */
+    void checkStoredColumns(TableSchema written, List<Column> storedColumns) {
+        Set<Column> columns = Set.copyOf(schema.listStoredColumns());
+        int index = Iterables.indexOf(storedColumns, column -> !columns.contains(column));
+        if (index >= 0) {
+            throw describeMissingColumn(written.columns().get(index));
+        }
+    }
+
+    private TableException describeMissingColumn(Column column) {
+        return new TableException("The schema is incompatible: table '%s' has no column '%s' of type %s"
+                .formatted(getName(), column.name(), column.type()));
     }
 
     byte[] getMetadata() {

@@ -5,6 +5,7 @@ import io.varve.table.ColumnType.Kind;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -68,6 +69,19 @@ final class VectorAppender {
                     (from, to) -> copier.copyRun(from, offset + from - start, to - from));
         } else if (count > 0) {
             copier.copyRun(start, offset, count);
+        }
+    }
+
+    /** Fills the empty target with the source's values, except those at {@code omittedIndexes}. */
+    void appendAllExcept(BitSet omittedIndexes) {
+        int offset = 0;
+        int start = omittedIndexes.nextClearBit(0);
+        while (start < source.getValueCount()) {
+            int omitted = omittedIndexes.nextSetBit(start);
+            int end = omitted < 0 ? source.getValueCount() : Math.min(omitted, source.getValueCount());
+            appendRange(start, offset, end - start);
+            offset += end - start;
+            start = omittedIndexes.nextClearBit(end);
         }
     }
 

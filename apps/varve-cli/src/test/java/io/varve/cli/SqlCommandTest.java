@@ -184,23 +184,4 @@ class SqlCommandTest extends TableCommandTestBase {
             }
         }
     }
-
-    @Test
-    void reportsCauseOfFailedScan() {
-        try (VarveClient client = connectClient()) {
-            Database target = client.getDatabase(database);
-            target.newCommit()
-                    .expectTableMetadata("t", target.getSnapshot().getTable("t").getMetadata())
-                    .addBlock("t", new byte[1])
-                    .commit();
-        }
-
-        assertThat(runJson("sql", database, "SELECT sum(id) FROM t")
-                        .parseJson(1)
-                        .get("message")
-                        .asText())
-                .contains("Block 4", "is a raw block in a typed table");
-        runJson("commit", database, "--table", "t", "--remove", 4).assertExitCode(0);
-        assertThat(queryRows("SELECT sum(id) FROM t")).isEqualTo("[[15]]");
-    }
 }

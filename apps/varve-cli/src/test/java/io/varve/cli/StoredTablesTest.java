@@ -2,6 +2,7 @@ package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,5 +78,28 @@ class StoredTablesTest extends TableCommandTestBase {
         assertThat(queryRows("SELECT id FROM json_list, range(1)")).isEqualTo("[[1]]");
         assertThat(runJson("sql", database, "FROM bad_schema").assertExitCode(1).stderr())
                 .contains("Table 'bad_schema' has an invalid schema");
+        assertThat(runJson("compact", database).assertExitCode(0).stderr()).contains("Skipping table 'bad_schema'");
+    }
+
+    @Test
+    void fsckNamesInvalidBlocksAndSchemas() {
+        JsonNode report = runJson("fsck", "--store", storeUri).parseJson(1);
+
+        assertThat(report.get("corrupt_object_count").intValue()).isZero();
+        assertThat(report.findValuesAsText("key"))
+                .containsExactlyInAnyOrder(
+                        "acme/large_string",
+                        "acme/nanoseconds",
+                        "acme/no_metadata",
+                        "acme/false_hash",
+                        "acme/bad_schema");
+    }
+
+    @Test
+    void widensTheNullTypeOfAnEmptyList() {
+        runJson("table", "widen-column", database, "empty_list", "v=VARCHAR[]").assertExitCode(0);
+        runJson("import", database, "empty_list", FILES + "list_text.parquet").assertExitCode(0);
+
+        assertThat(queryRows("FROM empty_list")).isEqualTo("[[[]],[['a']]]");
     }
 }

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses, hashes and verifies block content. */
@@ -30,6 +31,9 @@ public final class BlockCodec {
 
     private static final int COMPRESSION_LEVEL = 1;
     private static final int VERIFY_BUFFER_BYTES = 64 << 10;
+
+    private static final ThreadLocal<byte[]> VERIFY_BUFFER =
+            ThreadLocal.withInitial(() -> new byte[VERIFY_BUFFER_BYTES]);
 
     // A pool bounds native memory, which thread-local contexts in short-lived threads would not. A thread always uses
     // the same slot, because a context whose tables are in another core's cache is much slower.
@@ -40,13 +44,7 @@ public final class BlockCodec {
 
     /** Returns a block with the compressed form, hash and size of {@code content}. */
     public static NewBlock.Builder compressBlock(byte[] content) {
-        int slot = (int) (Thread.currentThread().getId() % IDLE_CONTEXTS.length());
-        Context idleContext = IDLE_CONTEXTS.getAndSet(slot, null);
-        Context context = idleContext == null ? new Context() : idleContext;
-        byte[] compressed = context.compressContent(content);
-        if (!IDLE_CONTEXTS.compareAndSet(slot, null, context)) {
-            context.zstd.close();
-        }
+        byte[] compressed = useContext(context -> context.compressContent(content));
         return NewBlock.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(compressed))
                 .setContentHash(hashContent(content))
@@ -86,8 +84,12 @@ public final class BlockCodec {
 
     /** Like {@link #decompressContent}, but keeps only a small part of the content in memory. */
     public static void verifyContent(String subject, ByteString frame, int size, ByteString contentHash) {
+        if (size <= VERIFY_BUFFER_BYTES) {
+            decompressFrame(subject, frame, size, contentHash, VERIFY_BUFFER.get());
+            return;
+        }
         HashStream128 hash = Hashing.xxh3_128().hashStream();
-        byte[] buffer = new byte[Math.min(size, VERIFY_BUFFER_BYTES) + 1];
+        byte[] buffer = VERIFY_BUFFER.get();
         long actualSize = 0;
         try (InputStream content = new ZstdInputStreamNoFinalizer(frame.newInput(), RecyclingBufferPool.INSTANCE)) {
             for (int count = content.read(buffer); count >= 0 && actualSize <= size; count = content.read(buffer)) {
@@ -103,13 +105,15 @@ public final class BlockCodec {
                 subject);
     }
 
-    private static void decompressFrame(
+    /** Like {@link #decompressContent}, but writes to the start of {@code target}. */
+    public static void decompressFrame(
             String subject, ByteString frame, int size, ByteString contentHash, byte[] target) {
         byte[] input = BufferPool.acquireBuffer(frame.size());
         frame.copyTo(input, 0);
         int actualSize;
-        try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
-            actualSize = zstd.decompressByteArray(target, 0, size, input, 0, frame.size());
+        try {
+            actualSize = useContext(
+                    context -> context.decompressor.decompressByteArray(target, 0, size, input, 0, frame.size()));
         } catch (ZstdException e) {
             throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
         }
@@ -156,19 +160,34 @@ public final class BlockCodec {
                 .array());
     }
 
-    /** A compressor with an output buffer, which saves allocating one for each small block. */
+    private static <T> T useContext(Function<Context, T> operation) {
+        int slot = (int) (Thread.currentThread().getId() % IDLE_CONTEXTS.length());
+        Context idleContext = IDLE_CONTEXTS.getAndSet(slot, null);
+        Context context = idleContext == null ? new Context() : idleContext;
+        try {
+            return operation.apply(context);
+        } finally {
+            if (!IDLE_CONTEXTS.compareAndSet(slot, null, context)) {
+                context.compressor.close();
+                context.decompressor.close();
+            }
+        }
+    }
+
+    /** The zstd contexts, and an output buffer, which saves allocating one for each small block. */
     private static final class Context {
         private static final int MAX_BUFFERED_CONTENT_BYTES = 64 << 10;
 
-        final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+        final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+        final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
         private final byte[] output = new byte[(int) Zstd.compressBound(MAX_BUFFERED_CONTENT_BYTES)];
 
         byte[] compressContent(byte[] content) {
             if (content.length <= MAX_BUFFERED_CONTENT_BYTES) {
-                return Arrays.copyOf(output, zstd.compress(output, content));
+                return Arrays.copyOf(output, compressor.compress(output, content));
             }
             byte[] buffer = BufferPool.acquireBuffer(Math.toIntExact(Zstd.compressBound(content.length)));
-            byte[] compressed = Arrays.copyOf(buffer, zstd.compress(buffer, content));
+            byte[] compressed = Arrays.copyOf(buffer, compressor.compress(buffer, content));
             BufferPool.releaseBuffer(buffer);
             return compressed;
         }

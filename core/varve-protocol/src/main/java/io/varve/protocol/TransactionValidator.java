@@ -86,8 +86,11 @@ final class TransactionValidator {
         checkLimit("Batch index", stage.getBatch().getIndex(), Limits.MAX_BLOCKS_PER_COMMIT - 1);
         int blockCount = 0;
         for (TableChange change : stage.getBatch().getChangesList()) {
-            TableChange otherFields =
-                    change.toBuilder().clearTable().clearAddedBlocks().build();
+            TableChange otherFields = change.toBuilder()
+                    .clearTable()
+                    .clearAddedBlocks()
+                    .clearFormatCheck()
+                    .build();
             checkArgument(
                     change.getAddedBlocksCount() > 0 && otherFields.equals(TableChange.getDefaultInstance()),
                     "A staged change must have added_blocks, and no other field but table");

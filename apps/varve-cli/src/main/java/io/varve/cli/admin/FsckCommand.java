@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "fsck",
         description =
-                "Checks every reference and checksum in the store. Exits with 1 if an object is missing or corrupt.")
+                "Checks every reference, checksum and typed table. Exits with 1 if data is missing, corrupt or invalid.")
 public final class FsckCommand extends Subcommand {
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
@@ -48,6 +48,7 @@ public final class FsckCommand extends Subcommand {
                 .add("corrupt_block_count", report.corruptBlockCount())
                 .add("missing_object_count", report.missingObjectCount())
                 .add("corrupt_object_count", report.corruptObjectCount())
+                .add("invalid_data_count", report.invalidDataCount())
                 .add("orphan_object_count", report.orphanObjectCount())
                 .add("pending_upload_count", report.pendingUploadCount())
                 .add("garbage_object_count", report.garbageObjectCount())
@@ -60,9 +61,10 @@ public final class FsckCommand extends Subcommand {
                                 .add("detail", finding.detail())));
         checkState(
                 !report.isDamaged(),
-                "The store has %s missing and %s corrupt objects",
+                "The store has %s missing and %s corrupt objects, and %s invalid blocks or schemas",
                 report.missingObjectCount(),
-                report.corruptObjectCount());
+                report.corruptObjectCount(),
+                report.invalidDataCount());
     }
 
     private URI findStoreUri() {
@@ -78,7 +80,7 @@ public final class FsckCommand extends Subcommand {
         try (SystemEnvironment environment = new SystemEnvironment(
                         "varve-fsck", 1, Runtime.getRuntime().availableProcessors());
                 ObjectStore store = ObjectStores.open(uri)) {
-            return Fsck.checkStore(store, environment).join();
+            return Fsck.checkStore(store, environment, new TypedTableCheck()).join();
         } catch (CompletionException e) {
             throw new IllegalStateException(
                     "The check did not complete: " + Futures.unwrapCause(e).getMessage(), e);

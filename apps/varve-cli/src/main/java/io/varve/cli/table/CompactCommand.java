@@ -12,6 +12,7 @@ import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.table.RewriteResult;
 import io.varve.table.Table;
+import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import io.varve.table.WriteOptions;
@@ -107,7 +108,7 @@ public final class CompactCommand extends CommitCommandBase {
         addResult(new RewriteResult(snapshot.getVersion(), 0, 0, 0, false, false));
         return tables.isEmpty()
                 ? snapshot.listTables().stream()
-                        .filter(table -> TableSchema.fromTable(table).isPresent())
+                        .filter(this::hasValidSchema)
                         .map(TableInfo::getName)
                         .toList()
                 : tables.stream()
@@ -115,25 +116,47 @@ public final class CompactCommand extends CommitCommandBase {
                         .toList();
     }
 
+    private boolean hasValidSchema(TableInfo table) {
+        try {
+            return TableSchema.fromTable(table).isPresent();
+        } catch (TableException e) {
+            reportSkippedTable(table.getName(), e);
+            return false;
+        }
+    }
+
+    private void reportSkippedTable(String name, TableException cause) {
+        getInvocation().printMessage("varve: Skipping table '" + name + "'. " + cause.getMessage());
+    }
+
     private void compactTables(Database database) throws IOException {
         for (String name : selectTables(database)) {
-            jobTables = List.of(name);
-            RewriteResult result;
-            do {
-                Job job = newJob(database);
-                runJob(job);
-                result = RewriteResult.fromJob(job, total.version());
-                if (result.removedBlockCount() > 0) {
-                    getInvocation()
-                            .printMessage("Version %s: merged %s blocks of '%s' into %s"
-                                    .formatted(
-                                            result.version(),
-                                            result.removedBlockCount(),
-                                            name,
-                                            result.addedBlockCount()));
+            try {
+                compactTable(database, name);
+            } catch (TableException e) {
+                // An invalid table fails only the commands that name it.
+                if (!tables.isEmpty()) {
+                    throw e;
                 }
-            } while (result.removedBlockCount() > Table.MAX_MERGED_BLOCKS / 2);
+                reportSkippedTable(name, e);
+            }
         }
+    }
+
+    private void compactTable(Database database, String name) throws IOException {
+        jobTables = List.of(name);
+        RewriteResult result;
+        do {
+            Job job = newJob(database);
+            runJob(job);
+            result = RewriteResult.fromJob(job, total.version());
+            if (result.removedBlockCount() > 0) {
+                getInvocation()
+                        .printMessage("Version %s: merged %s blocks of '%s' into %s"
+                                .formatted(
+                                        result.version(), result.removedBlockCount(), name, result.addedBlockCount()));
+            }
+        } while (result.removedBlockCount() > Table.MAX_MERGED_BLOCKS / 2);
     }
 
     private void addResult(RewriteResult result) {

@@ -4,13 +4,16 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "table",
-        description = "Lists, describes, creates, extends and drops tables.",
+        description = "Lists, describes, creates, alters and drops tables.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             TableListCommand.class,
             TableDescribeCommand.class,
             TableCreateCommand.class,
             TableAddColumnCommand.class,
+            TableRenameColumnCommand.class,
+            TableWidenColumnCommand.class,
+            TableDropColumnCommand.class,
             TableDropCommand.class
         })
 public final class TableCommand {}

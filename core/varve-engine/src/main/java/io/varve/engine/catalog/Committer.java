@@ -131,6 +131,12 @@ public final class Committer {
         }
         TableHead.Builder head = exists ? requireNonNull(stored).toBuilder() : TableHead.newBuilder();
         checkMetadata(change, head);
+        if (exists && change.getFormatCheck().getRequiresNewTable() && !change.getTruncate()) {
+            throw newConflict(
+                    FailureCode.METADATA_CONFLICT,
+                    "table '" + change.getTable()
+                            + "' exists, and the new schema may not read its blocks; truncate it, or name its schema as the expected metadata");
+        }
         TableDelta delta = TableDelta.newBuilder()
                 .setTable(change.getTable())
                 .setFirstBlockId(nextBlockId)

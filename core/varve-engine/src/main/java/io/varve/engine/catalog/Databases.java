@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, drops, finds and lists databases. */
 public final class Databases {
-    private static final StateFamily<DatabaseEntry> DATABASES =
-            new StateFamily<>(Family.DATABASES, DatabaseEntry.parser());
+    static final StateFamily<DatabaseEntry> DATABASES = new StateFamily<>(Family.DATABASES, DatabaseEntry.parser());
 
     private Databases() {}
 

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -50,6 +51,7 @@ public final class SteppedCommitter {
     private final DatabaseEntry.Builder database;
     private final PreparedCommit.Builder prepared;
     private final Map<String, PreparedTable.Builder> tables = new HashMap<>();
+    private final Map<String, Set<Long>> columnHashes = new HashMap<>();
 
     private SteppedCommitter(Decision decision, Request request, long journalRevision) {
         this.decision = decision;
@@ -168,6 +170,12 @@ public final class SteppedCommitter {
     }
 
     private void writeJournal(IntFunction<Iterator<JournalEntry>> journal) {
+        for (TableChange change : request.getCommit().getChangesList()) {
+            if (change.hasFormatCheck()) {
+                columnHashes.put(
+                        change.getTable(), Set.copyOf(change.getFormatCheck().getColumnHashesList()));
+            }
+        }
         Iterator<JournalEntry> entries = journal.apply(prepared.getNextBatchIndex());
         for (int index = prepared.getNextBatchIndex();
                 index < request.getCommit().getBatchCount();
@@ -197,6 +205,13 @@ public final class SteppedCommitter {
         for (TableChange change : entry.getBatch().getChangesList()) {
             PreparedTable.Builder table = getTable(change.getTable());
             long blockId = table.getFirstBlockId() + table.getBlockCount();
+            Set<Long> columns = columnHashes.get(change.getTable());
+            if (columns != null
+                    && !(change.hasFormatCheck()
+                            && columns.containsAll(change.getFormatCheck().getColumnHashesList()))) {
+                throw newMismatch("has a block in batch " + entry.getBatch().getIndex()
+                        + " that is raw, or has a column name or type that table '" + change.getTable() + "' lacks");
+            }
             // An entry outside the reserved ids could collide with a block of a later commit.
             if (blockId + change.getAddedBlocksCount() > database.getNextBlockId()) {
                 throw newMismatch("has more blocks for table '" + change.getTable() + "' than the commit names");

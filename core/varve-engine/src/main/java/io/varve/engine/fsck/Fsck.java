@@ -19,30 +19,37 @@ public final class Fsck {
 
     /** Returns the report. The future fails if the store is unavailable or has no readable {@code cluster} object. */
     public static CompletableFuture<FsckReport> checkStore(ObjectStore store, Environment environment) {
+        return checkStore(store, environment, TableCheck.NONE);
+    }
+
+    /** Also applies {@code tableCheck} to the latest version of every table. */
+    public static CompletableFuture<FsckReport> checkStore(
+            ObjectStore store, Environment environment, TableCheck tableCheck) {
         return ClusterIdentity.read(store, environment).thenCompose(stored -> {
             ClusterIdentity identity = stored.orElseThrow(() ->
                     new IllegalStateException("The store holds no Varve cluster: the object 'cluster' does not exist"));
             StoreClient client = new StoreClient(store, identity.format(), environment);
             return CompletableFuture.completedFuture(identity.shardCount())
-                    .thenComposeAsync(shardCount -> checkShards(client, shardCount), client.getEventLoop())
+                    .thenComposeAsync(shardCount -> checkShards(client, shardCount, tableCheck), client.getEventLoop())
                     .whenComplete((report, error) -> client.close());
         });
     }
 
-    private static CompletableFuture<FsckReport> checkShards(StoreClient store, int shardCount) {
+    private static CompletableFuture<FsckReport> checkShards(StoreClient store, int shardCount, TableCheck tableCheck) {
         ReportBuilder report = new ReportBuilder();
         IndexCache cache = new IndexCache(INDEX_CACHE_BYTES, store.getEnvironment());
         return Futures.runConcurrently(
                         IntStream.range(0, shardCount).boxed().toList(),
                         PARALLEL_SHARD_COUNT,
-                        shard -> checkShard(new ShardScanner(new ShardLog(store, shard), cache), report),
+                        shard -> checkShard(new ShardScanner(new ShardLog(store, shard), cache), report, tableCheck),
                         store.getEventLoop())
                 .thenApply(ignored -> report.build());
     }
 
-    private static CompletableFuture<Void> checkShard(ShardScanner scanner, ReportBuilder report) {
+    private static CompletableFuture<Void> checkShard(
+            ShardScanner scanner, ReportBuilder report, TableCheck tableCheck) {
         return report.catchDamage(scanner.openSnapshot()
-                .thenCompose(ignored -> new ReferenceCheck(scanner, report).checkFamilies())
+                .thenCompose(ignored -> new ReferenceCheck(scanner, report, tableCheck).checkFamilies())
                 .thenCompose(ignored -> new ListingCheck(scanner, report).checkListing()));
     }
 }

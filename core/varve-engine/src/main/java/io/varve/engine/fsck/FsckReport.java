@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param blockCount the committed and staged blocks that were read and verified
  * @param missingBlockCount the referenced blocks whose object is absent or is not protected from reclamation
+ * @param invalidDataCount the findings of the kind {@link Kind#INVALID}
  * @param orphanObjectCount the objects that nothing references or can come to reference, apart from routine garbage
  * @param pendingUploadCount the unregistered uploads that a leader can still register
  * @param garbageObjectCount the log segments and index files that a checkpoint has replaced
@@ -20,6 +21,7 @@ public record FsckReport(
         long corruptBlockCount,
         long missingObjectCount,
         long corruptObjectCount,
+        long invalidDataCount,
         long orphanObjectCount,
         long pendingUploadCount,
         long garbageObjectCount,
@@ -30,6 +32,8 @@ public record FsckReport(
     public enum Kind {
         MISSING,
         CORRUPT,
+        /** A block or a schema is stored intact, but was unreadable when it was committed. Its key is {@code DATABASE/TABLE}. */
+        INVALID,
         ORPHAN
     }
 
@@ -38,6 +42,6 @@ public record FsckReport(
 
     /** Returns whether any object is missing or corrupt. Orphans only cost storage. */
     public boolean isDamaged() {
-        return missingObjectCount > 0 || corruptObjectCount > 0;
+        return missingObjectCount > 0 || corruptObjectCount > 0 || invalidDataCount > 0;
     }
 }

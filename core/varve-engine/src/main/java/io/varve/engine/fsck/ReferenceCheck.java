@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.catalog.Blocks;
+import io.varve.engine.catalog.LatestTables;
 import io.varve.engine.catalog.PreparedCommits;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -28,9 +29,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Reads every index entry of a shard and every object that one refers to. A failed read is damage only if a state read
@@ -43,14 +46,16 @@ final class ReferenceCheck {
     private final ShardScanner scanner;
     private final StoreClient store;
     private final ReportBuilder report;
+    private final TableCheck tableCheck;
 
     /** The registered blocks minus the references to blocks. */
     private long unreferencedBlockCount;
 
-    /** A block with its current location. */
-    private record Reference(LocatedBlock block, boolean isRegistered) {}
+    /** A block with its current location. {@code owner} names its database, and its table or transaction. */
+    private record Reference(LocatedBlock block, boolean isRegistered, String owner, ByteString tableMetadata) {}
 
-    ReferenceCheck(ShardScanner scanner, ReportBuilder report) {
+    ReferenceCheck(ShardScanner scanner, ReportBuilder report, TableCheck tableCheck) {
+        this.tableCheck = tableCheck;
         this.scanner = scanner;
         this.store = scanner.getStore();
         this.report = report;
@@ -75,6 +80,7 @@ final class ReferenceCheck {
     private CompletableFuture<Void> checkFamily(Family family) {
         return switch (family) {
             case OBJECTS -> checkEntries(family, this::checkObject);
+            case TABLE_HEADS -> checkEntries(family, this::checkTable);
             case SEALS -> checkEntries(family, this::checkSeal);
             default ->
                 scanner.scanFamily(
@@ -143,8 +149,11 @@ final class ReferenceCheck {
 
     private CompletableFuture<Void> checkNeighbors(List<Reference> references) {
         unreferencedBlockCount -= references.size();
+        if (!references.stream().allMatch(Reference::isRegistered)) {
+            return runChecks(references, this::checkBlock);
+        }
         return ReportBuilder.findDamage(verifyBlocks(references)).thenCompose(damage -> {
-            if (damage.isPresent() || !references.stream().allMatch(Reference::isRegistered)) {
+            if (damage.isPresent()) {
                 return runChecks(references, this::checkBlock);
             }
             report.blockCount += references.size();
@@ -166,10 +175,15 @@ final class ReferenceCheck {
                         (copyKey, bytes) -> references.stream()
                                 .map(reference -> extractBlock(copyKey, bytes, first.getOffset(), reference.block()))
                                 .toList())
-                .thenAcceptAsync(
-                        blocks -> blocks.forEach(block -> verifyContent(key, block)),
+                .thenApplyAsync(
+                        blocks -> IntStream.range(0, blocks.size())
+                                .mapToObj(index -> findInvalidContent(references.get(index), blocks.get(index)))
+                                .flatMap(Optional::stream)
+                                .toList(),
                         store.getEnvironment().getBackgroundExecutor())
-                .whenCompleteAsync((ignored, error) -> {}, store.getEventLoop());
+                .whenCompleteAsync((ignored, error) -> {}, store.getEventLoop())
+                .thenAccept(findings -> findings.forEach(
+                        finding -> report.addFinding(finding.kind(), finding.key(), finding.detail())));
     }
 
     private static BlockContent extractBlock(String key, ByteBuffer range, long rangeOffset, LocatedBlock block) {
@@ -191,7 +205,15 @@ final class ReferenceCheck {
         return decodeBlocks(family, value).stream()
                 .filter(block -> family != Family.BLOCKS || !PreparedCommits.isUncommitted(view, key.toByteArray()))
                 .map(block -> Relocations.relocateBlock(view, block))
-                .map(block -> new Reference(block, Relocations.isRegistered(view, block.getLocation())))
+                .map(block -> new Reference(
+                        block,
+                        Relocations.isRegistered(view, block.getLocation()),
+                        family == Family.JOURNALS
+                                ? Keys.decodeName(key.toByteArray(), 0) + " (staged)"
+                                : LatestTables.describeTable(key.toByteArray()),
+                        family == Family.JOURNALS
+                                ? ByteString.EMPTY
+                                : LatestTables.findMetadata(view, key.toByteArray(), block)))
                 .toList();
     }
 
@@ -216,12 +238,37 @@ final class ReferenceCheck {
         });
     }
 
-    private static void verifyContent(String key, BlockContent block) {
+    /** The checksum of the stored bytes has matched, so the object is not at fault. */
+    private Optional<FsckReport.Finding> findInvalidContent(Reference reference, BlockContent block) {
         try {
-            BlockCodec.decompressBlock(block);
+            tableCheck.checkBlock(
+                    reference.tableMetadata(),
+                    BlockCodec.decompressBlock(block),
+                    block.getBlock().getMetadata());
+            return Optional.empty();
         } catch (IllegalArgumentException e) {
-            throw new CorruptObjectException(key, "holds an invalid block: " + e.getMessage());
+            return Optional.of(new FsckReport.Finding(
+                    FsckReport.Kind.INVALID,
+                    reference.owner(),
+                    "Block %d, added in version %d, is invalid: %s"
+                            .formatted(
+                                    block.getBlock().getId(), block.getBlock().getAddedVersion(), e.getMessage())));
         }
+    }
+
+    private CompletableFuture<Void> checkTable(ShardScanner.Entry entry) {
+        byte[] key = entry.key().toByteArray();
+        return scanner.readSnapshot(view -> LatestTables.findMetadata(view, key, null))
+                .thenAccept(metadata -> {
+                    try {
+                        tableCheck.checkMetadata(metadata);
+                    } catch (IllegalArgumentException e) {
+                        report.addFinding(
+                                FsckReport.Kind.INVALID,
+                                LatestTables.describeTable(key),
+                                "The schema is invalid: " + e.getMessage());
+                    }
+                });
     }
 
     private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {

@@ -77,6 +77,7 @@ final class ReportBuilder {
                 corruptBlockCount,
                 findingCounts.count(Kind.MISSING),
                 findingCounts.count(Kind.CORRUPT),
+                findingCounts.count(Kind.INVALID),
                 findingCounts.count(Kind.ORPHAN),
                 pendingUploadCount,
                 garbageObjectCount,

@@ -2,42 +2,52 @@ package io.varve.server.routing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.BufferPool;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Compresses or verifies the blocks of one request, in turns of bounded size. */
+/** Compresses or verifies the blocks of a client's request, and validates its typed tables, in turns of bounded size. */
 final class BlockPreparer {
     /** A turn ends once it has processed this many uncompressed bytes. */
     private static final int TURN_BYTES = 1 << 20;
 
+    /** Verifying this many bytes takes about as long as passing a request to a worker thread and back. */
+    private static final int MAX_INLINE_BYTES = 32 << 10;
+
     private static final int BLOCK_OVERHEAD_BYTES = 4 << 10;
 
     private final Request request;
-    private final Iterator<NewBlock> remainingBlocks;
-    private final List<NewBlock> preparedBlocks = new ArrayList<>();
+    private final List<TableChange> preparedChanges = new ArrayList<>();
+    private TableChange.Builder change = TableChange.newBuilder();
+    private @Nullable ChangeValidator validator;
+    private int blockIndex;
 
     BlockPreparer(Request request) {
-        checkArgument(!request.hasInternal(), "A forwarded request has an uncompressed or unverified block");
+        checkArgument(!request.hasInternal(), "A forwarded request has an uncompressed block");
         this.request = request;
-        remainingBlocks = Iterables.concat(
-                        Lists.transform(Requests.getChanges(request), TableChange::getAddedBlocksList))
-                .iterator();
     }
 
+    /** Returns whether {@code request} needs a preparer. If its blocks are small, raw and valid, it verifies them instead. */
     static boolean isNeeded(Request request) {
+        long byteCount = 0;
         for (TableChange change : Requests.getChanges(request)) {
+            if (!request.hasInternal()
+                    && (change.hasFormatCheck() || ChangeValidator.isTyped(change, request.hasStageBatch()))) {
+                return true;
+            }
             for (NewBlock block : change.getAddedBlocksList()) {
-                if (block.hasUncompressedData() || !block.getVerified()) {
+                byteCount += BLOCK_OVERHEAD_BYTES
+                        + Math.max(block.getUncompressedSize(), block.getData().size());
+                if (block.hasUncompressedData()
+                        || (!request.hasInternal() && (byteCount > MAX_INLINE_BYTES || !isValid(block)))) {
                     return true;
                 }
             }
@@ -45,33 +55,77 @@ final class BlockPreparer {
         return false;
     }
 
-    /** Returns the prepared request after the last turn. Throws {@link IllegalArgumentException} for an invalid block. */
+    /** Returns the prepared request after the last turn. Throws {@link IllegalArgumentException} if it is invalid. */
     Optional<Request> runTurn() {
-        for (long byteCount = 0; byteCount < TURN_BYTES && remainingBlocks.hasNext(); ) {
-            NewBlock block = prepareBlock(remainingBlocks.next());
-            preparedBlocks.add(block);
-            byteCount += BLOCK_OVERHEAD_BYTES + block.getUncompressedSize();
+        List<TableChange> changes = Requests.getChanges(request);
+        for (long byteCount = 0; preparedChanges.size() < changes.size(); ) {
+            if (byteCount >= TURN_BYTES) {
+                return Optional.empty();
+            }
+            byteCount += BLOCK_OVERHEAD_BYTES + runStep(changes.get(preparedChanges.size()));
         }
-        if (remainingBlocks.hasNext()) {
-            return Optional.empty();
+        Request.Builder prepared = request.toBuilder();
+        if (request.hasStageBatch()) {
+            prepared.getStageBatchBuilder().getBatchBuilder().clearChanges().addAllChanges(preparedChanges);
+        } else {
+            prepared.getCommitBuilder().clearChanges().addAllChanges(preparedChanges);
         }
-        Iterator<NewBlock> blocks = preparedBlocks.iterator();
-        Request prepared = Requests.mapBlocks(request, block -> blocks.next()).build();
-        RequestValidator.validateRequest(prepared);
-        return Optional.of(prepared);
+        Request result = prepared.build();
+        RequestValidator.validateRequest(result);
+        return Optional.of(result);
     }
 
-    /** Compresses or verifies a block, unless its sender has. */
-    private static NewBlock prepareBlock(NewBlock block) {
+    /** Prepares up to one block of {@code original}, and returns the number of bytes that it processed. */
+    private long runStep(TableChange original) {
+        long byteCount = 0;
+        if (validator == null) {
+            validator = new ChangeValidator(original, request.hasStageBatch());
+            change = original.toBuilder();
+            blockIndex = 0;
+            byteCount += original.getMetadata().size()
+                    + (long) original.getExpectedMetadata().size();
+        }
+        if (blockIndex < original.getAddedBlocksCount()) {
+            NewBlock block = prepareBlock(original.getAddedBlocks(blockIndex), validator);
+            change.setAddedBlocks(blockIndex++, block);
+            byteCount += block.getUncompressedSize();
+        }
+        if (blockIndex == original.getAddedBlocksCount()) {
+            validator.setFormatCheck(change);
+            preparedChanges.add(change.build());
+            validator = null;
+        }
+        return byteCount;
+    }
+
+    private NewBlock prepareBlock(NewBlock block, ChangeValidator validator) {
         if (block.hasUncompressedData()) {
-            return BlockCodec.compressBlock(block.getUncompressedData().toByteArray())
+            byte[] content = block.getUncompressedData().toByteArray();
+            validator.checkBlock(blockIndex, content, content.length);
+            return BlockCodec.compressBlock(content)
                     .setMetadata(block.getMetadata())
                     .build();
         }
-        if (!block.getVerified()) {
-            BlockCodec.verifyContent(
-                    "An added block", block.getData(), block.getUncompressedSize(), block.getContentHash());
+        String subject = "An added block of table '" + change.getTable() + "'";
+        int size = block.getUncompressedSize();
+        if (validator.needsContent()) {
+            byte[] content = BufferPool.acquireBuffer(size);
+            BlockCodec.decompressFrame(subject, block.getData(), size, block.getContentHash(), content);
+            validator.checkBlock(blockIndex, content, size);
+            BufferPool.releaseBuffer(content);
+        } else {
+            BlockCodec.verifyContent(subject, block.getData(), size, block.getContentHash());
         }
         return block.toBuilder().setVerified(true).build();
+    }
+
+    /** A preparer reports why a block is invalid, and sets the flag that a leader of release 0.1.0 requires. */
+    private static boolean isValid(NewBlock block) {
+        try {
+            BlockCodec.verifyContent("The block", block.getData(), block.getUncompressedSize(), block.getContentHash());
+            return block.getVerified();
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
     }
 }

@@ -1,0 +1,69 @@
+package io.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SchemaChangeTest extends TableCommandTestBase {
+    @Test
+    void reusedNamesNeverExposeAnotherColumnsValues() throws IOException {
+        importText("t", "t.csv", "a,b,c\n1,10,secret\n").assertExitCode(0);
+        changeColumn("rename", "a", "x");
+        changeColumn("rename", "b", "a");
+        changeColumn("drop", "c");
+        changeColumn("add", "c=VARCHAR");
+        importText("t", "t.csv", "x,a,c\n2,20,new\n", "--idempotency-key=k").assertExitCode(0);
+
+        assertThat(queryRows("SELECT x, a, c FROM t")).isEqualTo("[[1,10,null],[2,20,'new']]");
+        assertThat(queryRows("SELECT x FROM t WHERE a = 10")).isEqualTo("[[1]]");
+        assertThat(queryRows("SELECT a, c FROM t", "--at-version=1")).isEqualTo("[[1,'secret']]");
+
+        changeColumn("drop", "a");
+        assertThat(importText("t", "t.csv", "x,a,c\n2,20,new\n", "--idempotency-key=k")
+                        .parseJson(0)
+                        .get("replayed")
+                        .booleanValue())
+                .isTrue();
+        assertThat(runJson("cat", database, "t").stdout().toStringUtf8()).contains("secret");
+        runJson("compact", database, "t").assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo("[[1,null],[2,'new']]");
+        assertThat(runJson("cat", database, "t").stdout().toStringUtf8()).doesNotContain("secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            UINTEGER | 4294967295 | BIGINT | -1 | [[4294967295],[-1]]
+            DECIMAL(4,1) | 12.5 | DECIMAL(20,3) | 0.125 | [[12.500],[0.125]]
+            INTEGER | 7 | DOUBLE | 0.5 | [[7.0],[0.5]]
+            ENUM('7') | "7" | VARCHAR | "b" | [['7'],['b']]
+            FLOAT[1] | [0.5] | DOUBLE[] | [] | [[[0.5]],[[]]]
+            STRUCT(a INTEGER) | {"a":1} | STRUCT(b DATE, a HUGEINT) | {"a":2} | [[{'b':null,'a':1}],[{'b':null,'a':2}]]
+            """)
+    void readsEarlierBlocksWithTheWiderType(
+            String oldType, String oldValue, String newType, String newValue, String rows) throws IOException {
+        importText("t", "t.jsonl", "{\"v\":" + oldValue + "}", "--type=v=" + oldType)
+                .assertExitCode(0);
+        changeColumn("widen", "v=" + newType);
+        importText("t", "t.jsonl", "{\"v\":" + newValue + "}").assertExitCode(0);
+
+        assertThat(queryRows("FROM t")).isEqualTo(rows);
+        assertThat(queryRows("SELECT count(*) FROM t WHERE v = " + oldValue.replace('"', '\'')))
+                .isEqualTo("[[1]]");
+        assertThat(runJson("table", "widen-column", database, "t", "v=" + oldType)
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("does not hold every value");
+        runJson("compact", database, "t").assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo(rows);
+    }
+
+    private void changeColumn(String operation, String... arguments) {
+        runJson(Stream.concat(Stream.of("table", operation + "-column", database, "t"), Stream.of(arguments))
+                        .toArray())
+                .assertExitCode(0);
+    }
+}
