@@ -153,11 +153,15 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private void finishRequest(RequestHead head) {
         if (isControlRequest(head)) {
             sendResponse(controlEndpoint.handleRequest(head, document.toByteArray()), () -> {});
-        } else if (head.getKey().isEmpty()
-                && (head.getMethod().equals("PUT") || head.getMethod().equals("HEAD"))) {
-            // CreateBucket and HeadBucket: every bucket exists.
-            sendResponse(new Response(200), () -> {});
+            return;
+        }
+        Response bucketResponse = BucketRequests.findResponse(head);
+        if (bucketResponse != null) {
+            sendResponse(bucketResponse, () -> {});
         } else {
+            if (head.isDirectoryBucket()) {
+                DirectoryBuckets.checkRequest(head);
+            }
             S3Request request = upload != null ? upload.finishRequest() : parseRequest(head);
             upload = null;
             keepAlive &= ++objectRequestCount < scheduler.getImperfections().maxConnectionRequests();

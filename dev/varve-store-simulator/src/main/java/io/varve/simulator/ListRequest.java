@@ -73,7 +73,7 @@ final class ListRequest implements S3Request {
         }
         String nextKey = pageSize < items.size() ? items.get(pageSize).key() : null;
         List<Item> page = items.subList(0, pageSize);
-        if (plan.hasFault(FaultKind.SHUFFLED_LIST)) {
+        if (plan.hasFault(FaultKind.SHUFFLED_LIST) || head.isDirectoryBucket()) {
             Collections.shuffle(page, new Random(plan.getRandom().nextLong()));
         }
         return formatPage(page, nextKey).setWorkload(new Workload(Operation.LIST, 0, pageSize));

@@ -56,7 +56,9 @@ final class RequestHead {
         }
         // An ignored subresource, such as ?tagging or ?partNumber, would turn its PUT into an overwrite of the object.
         for (String name : parameters.keySet()) {
-            if (!SUPPORTED_PARAMETERS.contains(name) && !name.startsWith("X-Amz-")) {
+            boolean readsBucket =
+                    key.isEmpty() && getMethod().equals("GET") && BucketRequests.SUBRESOURCES.containsKey(name);
+            if (!SUPPORTED_PARAMETERS.contains(name) && !readsBucket && !name.startsWith("X-Amz-")) {
                 throw new S3Exception(501, "NotImplemented", "Query parameter '" + name + "' is not supported");
             }
         }
@@ -72,6 +74,10 @@ final class RequestHead {
 
     String getBucket() {
         return bucket;
+    }
+
+    boolean isDirectoryBucket() {
+        return bucket.endsWith("--x-s3");
     }
 
     /** Returns the prefix of this bucket's paths in the object table. */

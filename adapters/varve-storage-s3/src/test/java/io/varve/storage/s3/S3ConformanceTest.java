@@ -26,6 +26,12 @@ class S3ConformanceTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> verifyDirectoryBucket() {
+        return createTests(
+                "s3://log--use1-az4--x-s3/prefix?region=us-east-1&sse=aws:kms&endpoint=" + first.getEndpoint());
+    }
+
+    @TestFactory
     Stream<DynamicTest> verifyOneEndpoint() {
         return createTests("s3://bucket?region=us-east-1&endpoint=" + first.getEndpoint());
     }

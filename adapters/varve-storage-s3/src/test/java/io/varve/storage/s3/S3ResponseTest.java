@@ -120,6 +120,26 @@ class S3ResponseTest {
     }
 
     @Test
+    void signsWithOneSessionAndRecoversFromAFailedCreateSession() {
+        URI uri = URI.create(
+                "s3://log--use1-az4--x-s3?region=us-east-1&sse=aws:kms&endpoint=http://127.0.0.1:" + server.getPort());
+        try (ObjectStore express = S3ObjectStoreProvider.open(uri, "key", "secret")) {
+            assertThatThrownBy(express.get("key", ByteRange.all())::join)
+                    .hasMessageContaining("CreateSession failed: status 404");
+            server.setResponse(200, """
+                    <CreateSessionResult><Credentials><SessionToken>token</SessionToken><AccessKeyId>session-key</AccessKeyId>
+                    <SecretAccessKey>secret</SecretAccessKey></Credentials></CreateSessionResult>""", Map.of("ETag", "a"));
+            express.putIfAbsent("first", ByteBuffer.allocate(1)).join();
+            express.putIfAbsent("second", ByteBuffer.allocate(1)).join();
+        }
+        assertThat(server.requests).hasSize(4);
+        assertThat(server.requests.get(1).authorization())
+                .contains("Credential=key/", "/s3express/", "x-amz-server-side-encryption");
+        assertThat(server.requests.get(3).authorization())
+                .contains("Credential=session-key/", "/s3express/", "x-amz-s3session-token");
+    }
+
+    @Test
     void reusesConnections() {
         for (int index = 0; index < 12; index++) {
             assertThat(store.get("key", ByteRange.all()).join()).isEmpty();

@@ -124,7 +124,7 @@ final class MonitoredCluster implements AutoCloseable {
     }
 
     private static CompletableFuture<WriteResult> failWrite() {
-        return CompletableFuture.completedFuture(new WriteResult.Unknown(WriteResult.Reason.OTHER, "injected failure"));
+        return CompletableFuture.completedFuture(new WriteResult.Unknown(WriteResult.Reason.REFUSED, "injected failure", 403));
     }
 
     @Override
