@@ -2,7 +2,6 @@ package io.varve.storage.azure;
 
 import com.azure.core.credential.TokenCredential;
 import com.azure.core.http.HttpClient;
-import com.azure.core.http.jdk.httpclient.JdkHttpClientBuilder;
 import com.azure.identity.ManagedIdentityCredentialBuilder;
 import com.azure.identity.WorkloadIdentityCredentialBuilder;
 import com.azure.storage.blob.BlobServiceAsyncClient;
@@ -16,9 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates SDK clients that send each request once, because retries are the caller's (R1). */
 final class BlobClients {
-    private static final HttpClient HTTP_CLIENT = new JdkHttpClientBuilder(
-                    java.net.http.HttpClient.newBuilder().version(java.net.http.HttpClient.Version.HTTP_1_1))
-            .build();
+    private static final HttpClient HTTP_CLIENT = new JdkTransport();
 
     private BlobClients() {}
 

@@ -91,6 +91,22 @@ class AzureResponseTest {
         assertThat(requestCount).hasValue(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "100000"})
+    void declaresTheLengthOfAWriteAsAzureRequires(int length) {
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("ETag", "a");
+            exchange.sendResponseHeaders(
+                    Integer.toString(length).equals(exchange.getRequestHeaders().getFirst("Content-Length"))
+                            ? 201
+                            : 411,
+                    -1);
+            exchange.close();
+        };
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(length)).join())
+                .isInstanceOf(WriteResult.Applied.class);
+    }
+
     @Test
     void timesOutHungRequests() {
         handler = exchange -> {};
