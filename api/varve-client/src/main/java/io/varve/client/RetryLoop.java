@@ -283,7 +283,12 @@ final class RetryLoop implements Poller.Task {
                 ? ++internalFailureCount < MAX_INTERNAL_FAILURES
                 : RetryPolicy.isTransient(failure.getCode());
         if (isRetryable) {
-            lastFailure = failure;
+            // A node's timeout can name a store error. That of the last attempt, at the deadline, names no cause.
+            if (lastFailure == null
+                    || lastFailure.getCode() != FailureCode.TIMEOUT
+                    || failure.getCode() != FailureCode.TIMEOUT) {
+                lastFailure = failure;
+            }
             backoffNanos = policy.increaseBackoff(backoffNanos);
             attempt.hasFailed = true;
             attempt.isUnsent = failure.getCode() == FailureCode.UNREACHABLE

@@ -53,7 +53,7 @@ public final class RequestRouter {
         EventLoop eventLoop = environment.newEventLoop();
         leaderCaller = new LeaderCaller(environment, transport);
         readRouter = new ReadRouter(eventLoop, leaderCaller);
-        storeFailureReporter = new StoreFailureReporter(context.store().getWriteFailures(), eventLoop);
+        storeFailureReporter = new StoreFailureReporter(context.store());
         blockStore = new BlockStore(context.store());
         uploadWindow = new WriteWindow(MIN_UPLOAD_WINDOW_BYTES, environment);
         blockReader = new BlockReader(blockStore, blockCacheBytes, memoryPool);

@@ -72,10 +72,11 @@ final class MonitoredCluster implements AutoCloseable {
     }
 
     VarveClient connectClient(NodeServer node) {
-        return VarveClient.builder()
-                .endpoints(node.getAddress())
-                .credentials(security.peerCredentials())
-                .build();
+        return newClientBuilder(node).build();
+    }
+
+    VarveClient.Builder newClientBuilder(NodeServer node) {
+        return VarveClient.builder().endpoints(node.getAddress()).credentials(security.peerCredentials());
     }
 
     void setStoreFailing(boolean isFailing) {
@@ -124,7 +125,8 @@ final class MonitoredCluster implements AutoCloseable {
     }
 
     private static CompletableFuture<WriteResult> failWrite() {
-        return CompletableFuture.completedFuture(new WriteResult.Unknown(WriteResult.Reason.REFUSED, "injected failure", 403));
+        return CompletableFuture.completedFuture(
+                new WriteResult.Unknown(WriteResult.Reason.REFUSED, "injected failure", 403));
     }
 
     @Override

@@ -125,9 +125,14 @@ class NodeMonitorTest {
                 assertThat(response.body()).contains("[-] store failed");
             });
             assertThat(cluster.sendGet(node, "/livez", null).statusCode()).isEqualTo(200);
-            cluster.waitUntilPositive(node, "varve_store_error_causes_total{operation=\"put\",reason=\"refused\",status=\"403\"}");
-            assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(3)).createDatabase("stalled"))
-                    .hasMessageContaining("cannot write to the store: injected failure");
+            cluster.waitUntilPositive(
+                    node, "varve_store_error_causes_total{operation=\"put\",reason=\"refused\",status=\"403\"}");
+            try (VarveClient shortTimeoutClient = cluster.newClientBuilder(node)
+                    .timeout(Duration.ofSeconds(3))
+                    .build()) {
+                assertThatThrownBy(() -> shortTimeoutClient.createDatabase("stalled"))
+                        .hasMessageContaining("cannot write to the store: injected failure");
+            }
 
             cluster.setStoreFailing(false);
             cluster.waitUntilReady(node);
