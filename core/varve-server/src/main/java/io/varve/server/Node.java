@@ -18,6 +18,7 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.server.health.TimedStore;
 import io.varve.server.membership.ControlLoop;
 import io.varve.server.monitoring.MonitoredNode;
 import io.varve.server.placement.Coordinator;
@@ -58,8 +59,9 @@ public final class Node implements RequestHandler, MonitoredNode {
                 shardCount);
         Environment environment = runtime.environment();
         id = HexFormat.of().toHexDigits(environment.getRandom().nextLong());
-        store = new StoreClient(runtime.store(), identity.format(), environment);
         loop = new ControlLoop(environment, runtime.controlLoop(), runtime.controlTransport());
+        TimedStore timedStore = new TimedStore(runtime.store(), loop);
+        store = new StoreClient(timedStore, identity.format(), environment);
         ShardContext context = new ShardContext(
                 store,
                 new IndexCache(options.indexCacheBytes(), environment),
@@ -74,7 +76,14 @@ public final class Node implements RequestHandler, MonitoredNode {
                 .setPid(runtime.pid())
                 .build();
         coordinator = new Coordinator(
-                loop, runtime.dataTransport(), context, self, shardCount, options.failureTimeout(), runtime.warmUp());
+                loop,
+                runtime.dataTransport(),
+                context,
+                timedStore,
+                self,
+                shardCount,
+                options.failureTimeout(),
+                runtime.warmUp());
         router = new RequestRouter(
                 coordinator.getRoutes(),
                 context,

@@ -12,6 +12,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ShardDescriptor;
 import io.varve.protocol.v1.TableChange;
 import io.varve.simulator.FaultKind;
+import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
 import io.varve.storage.ListPage;
 import io.varve.storage.memory.MemoryObjectStore;
@@ -79,6 +80,10 @@ final class VirtualCluster {
             membershipWriteCount += hasWritePrice && request.key().startsWith("nodes/") ? 1 : 0;
         });
         faults.addRule(FaultKind.OUTAGE, request -> 0, request -> !getSender(request).isStoreReachable);
+        faults.addRule(
+                FaultKind.INTERNAL_ERROR,
+                request -> 0,
+                request -> getSender(request).isLogFailing && request.isWriteOf(KeyClass.LOG));
         faults.addRule(FaultKind.HANG, request -> getSender(request).reserveLink(request), StoreRequest::isCreation);
     }
 

@@ -46,6 +46,11 @@ final class VirtualLoad {
             Collections.rotate(endpoints, 1);
         }
         runFor(Duration.ofSeconds(1));
+        clearLatencies();
+    }
+
+    /** Forgets the requests sent so far. */
+    void clearLatencies() {
         commitMillis.clear();
         readMillis.clear();
     }

@@ -23,6 +23,7 @@ final class VirtualProcess extends SimulatedProcess {
     Predicate<String> isSlowKey = key -> false;
 
     boolean isStoreReachable = true;
+    boolean isLogFailing;
     CompletableFuture<Void> warmUp = CompletableFuture.completedFuture(null);
 
     /** The CPU time of each task that is submitted to an event loop. */

@@ -46,6 +46,7 @@ final class FailureDetector {
 
     private final ControlLoop loop;
     private final ClusterView view;
+    private final PeerLatencies peerLatencies;
     private final long timeoutMillis;
     private final Runnable suspicionListener;
     private final Map<String, Target> targets = new TreeMap<>();
@@ -59,9 +60,15 @@ final class FailureDetector {
     private long lastTickMillis;
     private long lastResumeMillis;
 
-    FailureDetector(ControlLoop loop, ClusterView view, long timeoutMillis, Runnable suspicionListener) {
+    FailureDetector(
+            ControlLoop loop,
+            ClusterView view,
+            PeerLatencies peerLatencies,
+            long timeoutMillis,
+            Runnable suspicionListener) {
         this.loop = loop;
         this.view = view;
+        this.peerLatencies = peerLatencies;
         this.timeoutMillis = timeoutMillis;
         this.suspicionListener = suspicionListener;
     }
@@ -252,6 +259,7 @@ final class FailureDetector {
             ProbeRound round = new ProbeRound(
                     loop,
                     view,
+                    peerLatencies,
                     node,
                     (isShort ? getTimeoutFactor() : MAX_TIMEOUT_FACTOR) * timeoutMillis,
                     this::chooseWitnesses,

@@ -4,6 +4,7 @@ import io.varve.engine.store.StoreClient;
 import io.varve.protocol.v1.IndirectProbe;
 import io.varve.protocol.v1.Member;
 import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.NodeLatencies;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.PeerResponse;
 import io.varve.protocol.v1.Probe;
@@ -30,7 +31,9 @@ public final class Membership {
     private final ClusterView view;
     private final Heartbeat heartbeat;
     private final NodeDirectory directory;
+    private final PeerLatencies peerLatencies;
     private final FailureDetector detector;
+    private NodeLatencies ownLatencies = NodeLatencies.getDefaultInstance();
 
     public Membership(
             ControlLoop loop,
@@ -42,7 +45,8 @@ public final class Membership {
         this.view = view;
         heartbeat = new Heartbeat(loop, view, store);
         directory = new NodeDirectory(loop, view, store, heartbeat);
-        detector = new FailureDetector(loop, view, failureTimeout.toMillis(), suspicionListener);
+        peerLatencies = new PeerLatencies(loop);
+        detector = new FailureDetector(loop, view, peerLatencies, failureTimeout.toMillis(), suspicionListener);
     }
 
     /** Writes the node record before listing the others, so that of two starting nodes at least one finds the other. */
@@ -60,6 +64,24 @@ public final class Membership {
 
     public Heartbeat getHeartbeat() {
         return heartbeat;
+    }
+
+    public PeerLatencies getPeerLatencies() {
+        return peerLatencies;
+    }
+
+    /** Sets what the answers to probes report. */
+    public void setOwnLatencies(NodeLatencies latencies) {
+        ownLatencies = latencies;
+    }
+
+    /** Returns whether at least half of the live members would still accept shards if this node did not. */
+    public boolean hasActiveMajorityWithoutSelf() {
+        List<Member> members = view.getLiveMembers();
+        long activeCount = members.stream()
+                .filter(member -> member.getState() == Member.State.ACTIVE && !view.isSelf(member.getNode()))
+                .count();
+        return 2 * activeCount >= members.size();
     }
 
     /** Returns whether some node may be running whose gossip does not reach this one. */
@@ -149,7 +171,9 @@ public final class Membership {
         PeerResponse.Builder response = PeerResponse.newBuilder()
                 .setAccepted(true)
                 .setEntries(view.getDifferingEntries(probe.getViewDigestsList()));
-        loop.schedule(Math.min(probe.getHoldMs(), MAX_PROBE_MILLIS), () -> responder.accept(response));
+        loop.schedule(
+                Math.min(probe.getHoldMs(), MAX_PROBE_MILLIS),
+                () -> responder.accept(response.setLatencies(ownLatencies)));
     }
 
     public void answerIndirectProbe(IndirectProbe probe, Consumer<PeerResponse.Builder> responder) {

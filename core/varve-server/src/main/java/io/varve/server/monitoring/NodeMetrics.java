@@ -68,6 +68,8 @@ final class NodeMetrics {
                         "varve_store_impaired",
                         "1 if this node cannot write to the store.",
                         health.isStoreImpaired() ? 1 : 0),
+                newGauge(
+                        "varve_degraded", "1 if this node is much slower than its peers.", health.isDegraded() ? 1 : 0),
                 newCounter("varve_takeovers", "Epochs that this node entered as leader.", counts.takeoverCount()),
                 newCounter(
                         "varve_failover_attempts", "Takeovers attempted without a handover.", counts.failoverCount()),

@@ -28,8 +28,13 @@ final class Readiness {
                 new Check("membership", isMember, "a responsive node that has joined and is not shutting down"),
                 new Check(
                         "store",
-                        health.filter(state -> !state.isStoreImpaired()).isPresent(),
-                        "successful writes to the store"),
+                        health.filter(state -> !state.isStoreImpaired() && !state.isLogStalled())
+                                .isPresent(),
+                        "successful writes of the node record and the log"),
+                new Check(
+                        "latency",
+                        health.filter(state -> !state.isDegraded()).isPresent(),
+                        "latencies close to those of the other nodes; the node's log names the outlier"),
                 new Check("placement", hasSettled, "a leader for every shard, and completed handovers to this node"));
     }
 

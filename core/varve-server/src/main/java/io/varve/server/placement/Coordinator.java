@@ -17,6 +17,8 @@ import io.varve.protocol.v1.ShardDescriptor;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.protocol.v1.StandbyUpdate;
 import io.varve.protocol.v1.ViewEntries;
+import io.varve.server.health.HealthMonitor;
+import io.varve.server.health.TimedStore;
 import io.varve.server.membership.ClusterView;
 import io.varve.server.membership.ControlLoop;
 import io.varve.server.membership.Membership;
@@ -30,7 +32,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -48,7 +49,6 @@ public final class Coordinator {
 
     private static final long DRAIN_TIMEOUT_MILLIS = 8000;
     private static final long LEAVE_TIMEOUT_MILLIS = 1000;
-    private static final long WRITE_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private enum Phase {
         JOINING,
@@ -60,6 +60,7 @@ public final class Coordinator {
     private final ControlLoop loop;
     private final ClusterView view;
     private final Membership membership;
+    private final HealthMonitor health;
     private final HandoverGate handoverGate;
     private final String clusterId;
     private final String nodeId;
@@ -78,6 +79,7 @@ public final class Coordinator {
             ControlLoop loop,
             Transport dataTransport,
             ShardContext context,
+            TimedStore timedStore,
             NodeDescriptor self,
             int shardCount,
             Duration failureTimeout,
@@ -88,6 +90,7 @@ public final class Coordinator {
         nodeId = self.getId();
         view = new ClusterView(loop, self, shardCount, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
+        health = new HealthMonitor(loop, membership, context.store().getEnvironment(), timedStore);
         StandbyChannel standbyChannel = new StandbyChannel(dataTransport);
         for (int shard = 0; shard < shardCount; shard++) {
             controllers.add(new ShardController(loop, view, membership, standbyChannel, context, shard));
@@ -131,6 +134,8 @@ public final class Coordinator {
                 () -> new NodeHealth(
                         phase == Phase.RUNNING,
                         membership.getHeartbeat().isStoreImpaired(),
+                        health.isLogStalled(),
+                        health.isDegraded(),
                         controllers.stream()
                                 .map(ShardController::getCounts)
                                 .reduce(LeadershipCounts::plus)
@@ -140,6 +145,10 @@ public final class Coordinator {
 
     private void runTick() {
         loop.schedule(TICK_MILLIS, this::runTick);
+        health.checkHealth(controllers.stream()
+                .mapToLong(ShardController::getWriteStallNanos)
+                .max()
+                .orElse(0));
         updateState();
     }
 
@@ -193,9 +202,6 @@ public final class Coordinator {
         }
         if (!controller.isReleased()) {
             handoverGate.recordLeadership();
-        }
-        if (controller.getWriteStallNanos() > WRITE_STALL_NANOS) {
-            membership.getHeartbeat().expediteWrite();
         }
     }
 

@@ -4,5 +4,12 @@ package io.varve.server.placement;
  * A node's state as its control loop sees it.
  *
  * @param isMember whether it has joined the cluster and is not shutting down
+ * @param isLogStalled whether a log write is long overdue
+ * @param isDegraded whether it is much slower than its peers
  */
-public record NodeHealth(boolean isMember, boolean isStoreImpaired, LeadershipCounts leadership) {}
+public record NodeHealth(
+        boolean isMember,
+        boolean isStoreImpaired,
+        boolean isLogStalled,
+        boolean isDegraded,
+        LeadershipCounts leadership) {}

@@ -105,7 +105,7 @@ class NodeMonitorTest {
 
         assertThat(cluster.scrapeMetrics(second).get("varve_led_shards")).isPositive();
         assertThat(cluster.sendGet(second, "/readyz?verbose", null).body())
-                .isEqualTo("[+] membership ok\n[+] store ok\n[+] placement ok\nok\n");
+                .isEqualTo("[+] membership ok\n[+] store ok\n[+] latency ok\n[+] placement ok\nok\n");
     }
 
     @Test

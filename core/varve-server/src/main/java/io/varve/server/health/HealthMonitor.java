@@ -1,0 +1,174 @@
+package io.varve.server.health;
+
+import com.google.common.primitives.Ints;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.NodeLatencies;
+import io.varve.server.membership.ControlLoop;
+import io.varve.server.membership.Membership;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node is degraded: alive, but persistently much slower than its peers. If all nodes are slow, none
+ * is degraded. Confined to the control loop.
+ */
+public final class HealthMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+
+    private static final long DEGRADATION_MILLIS = 500;
+    private static final long RECOVERY_MILLIS = 2000;
+
+    /** Without load, many faults are invisible. So a node that gave up shards stays degraded for a minimum time. */
+    private static final long MIN_EXCLUSION_MILLIS = 15_000;
+
+    private static final long MAX_EXCLUSION_MILLIS = 480_000;
+
+    /** The exclusion doubles if the previous one ended more recently than this. */
+    private static final long RELAPSE_MILLIS = 60_000;
+
+    private static final long CPU_INTERVAL_MILLIS = 500;
+
+    /** Above this share of its CPUs, a node is slow because of its own load, which would slow any other node too. */
+    private static final double HIGH_CPU_UTILIZATION = 0.8;
+
+    private static final int OVERLOAD_DELAY_MILLIS = 20;
+    private static final int SUSPICIOUS_STALL_MILLIS = 500;
+    private static final int FAILED_LOG_STALL_MILLIS = 2000;
+
+    private final ControlLoop loop;
+    private final Membership membership;
+    private final Environment environment;
+    private final EventLoop dataLoop;
+    private final RecentSamples writeMillis;
+    private final RecentSamples schedulingMillis = new RecentSamples();
+
+    private NodeLatencies latencies = NodeLatencies.getDefaultInstance();
+    private boolean isDegraded;
+    private long lastCheckMillis;
+
+    /** When the latencies last agreed with {@link #isDegraded}. */
+    private long lastAgreementMillis;
+
+    private long exclusionMillis;
+    private long exclusionEndMillis;
+    private long degradationStartMillis;
+    private long cpuSampleMillis;
+    private long cpuSampleNanos;
+    private double cpuUtilization;
+
+    public HealthMonitor(ControlLoop loop, Membership membership, Environment environment, TimedStore store) {
+        this.loop = loop;
+        this.membership = membership;
+        this.environment = environment;
+        dataLoop = environment.newEventLoop();
+        writeMillis = store.getWriteMillis();
+        cpuSampleNanos = environment.getCpuNanosPerProcessor();
+    }
+
+    /** Takes one sample. {@code logStallNanos} is the age of the oldest unconfirmed log write. */
+    public void checkHealth(long logStallNanos) {
+        long nowMillis = loop.getUptimeMillis();
+        dataLoop.execute(() -> schedulingMillis.addSample(loop.getUptimeMillis(), loop.getUptimeMillis() - nowMillis));
+        sampleCpu(nowMillis);
+        latencies = NodeLatencies.newBuilder()
+                .setStoreWriteMs(writeMillis.getMedian(nowMillis))
+                .setLogStallMs(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(logStallNanos)))
+                .setSchedulingDelayMs(schedulingMillis.getMedian(nowMillis))
+                .setRoundTripMs(membership.getPeerLatencies().getRoundTripMillis())
+                .setBusy(writeMillis.isFull(nowMillis))
+                .build();
+        membership.setOwnLatencies(latencies);
+        if (isDegraded || latencies.getLogStallMs() > SUSPICIOUS_STALL_MILLIS) {
+            membership.getHeartbeat().expediteWrite();
+        }
+        updateDegradation(nowMillis);
+        lastCheckMillis = nowMillis;
+    }
+
+    public NodeLatencies getLatencies() {
+        return latencies;
+    }
+
+    public boolean isDegraded() {
+        return isDegraded;
+    }
+
+    /** Returns whether the log has confirmed nothing for so long that commits fail, whatever other nodes see. */
+    public boolean isLogStalled() {
+        return latencies.getLogStallMs() >= FAILED_LOG_STALL_MILLIS;
+    }
+
+    /** Returns whether tasks wait too long for a thread, whatever other nodes see. */
+    public boolean isOverloaded() {
+        return latencies.getSchedulingDelayMs() >= OVERLOAD_DELAY_MILLIS;
+    }
+
+    public boolean hasSpareCpu() {
+        return cpuUtilization < HIGH_CPU_UTILIZATION;
+    }
+
+    /** Returns whether a node with the latencies {@code other} would be degraded if this node were its only peer. */
+    public boolean isMuchFasterThan(NodeLatencies other) {
+        NodeLatencies current = latencies.toBuilder()
+                .setStoreWriteMs(writeMillis.getMedian(loop.getUptimeMillis()))
+                .build();
+        return LatencyKind.describeOutlier(other, List.of(current)).isPresent();
+    }
+
+    /** Starts the exclusion, if this node is degraded and has just given up its first shards for that reason. */
+    public void recordHandover() {
+        if (isDegraded && exclusionEndMillis <= degradationStartMillis) {
+            boolean isRelapse = exclusionMillis > 0 && degradationStartMillis - exclusionEndMillis < RELAPSE_MILLIS;
+            exclusionMillis = isRelapse ? Math.min(MAX_EXCLUSION_MILLIS, 2 * exclusionMillis) : MIN_EXCLUSION_MILLIS;
+            exclusionEndMillis = loop.getUptimeMillis() + exclusionMillis;
+        }
+    }
+
+    private void sampleCpu(long nowMillis) {
+        if (nowMillis - cpuSampleMillis >= CPU_INTERVAL_MILLIS) {
+            long cpuNanos = environment.getCpuNanosPerProcessor();
+            cpuUtilization = (double) (cpuNanos - cpuSampleNanos) / 1e6 / (double) (nowMillis - cpuSampleMillis);
+            cpuSampleNanos = cpuNanos;
+            cpuSampleMillis = nowMillis;
+        }
+    }
+
+    private void updateDegradation(long nowMillis) {
+        Optional<String> outlier = hasSpareCpu() ? describeOutlier() : Optional.empty();
+        // One sample after a pause of this process says nothing about the time in between.
+        if (outlier.isPresent() == isDegraded || nowMillis - lastCheckMillis >= DEGRADATION_MILLIS) {
+            lastAgreementMillis = nowMillis;
+        } else if (outlier.isPresent()
+                && nowMillis - lastAgreementMillis >= DEGRADATION_MILLIS
+                && membership.hasActiveMajorityWithoutSelf()) {
+            LOGGER.warn("This node is degraded: {}", outlier.get());
+            isDegraded = true;
+            degradationStartMillis = nowMillis;
+            lastAgreementMillis = nowMillis;
+        } else if (isDegraded
+                && nowMillis - lastAgreementMillis >= RECOVERY_MILLIS
+                && nowMillis >= exclusionEndMillis) {
+            LOGGER.info("This node is no longer degraded");
+            isDegraded = false;
+            lastAgreementMillis = nowMillis;
+        }
+    }
+
+    private Optional<String> describeOutlier() {
+        List<NodeLatencies> peers = membership.getPeerLatencies().getRecentLatencies();
+        // Load and a slow store affect only the busy nodes, so idle ones are a poor reference.
+        List<NodeLatencies> busyPeers =
+                peers.stream().filter(NodeLatencies::getBusy).toList();
+        // A few slow writes may all have gone to one slow key. They can only prolong a degradation.
+        NodeLatencies own = latencies.getBusy() || isDegraded
+                ? latencies
+                : latencies.toBuilder().clearStoreWriteMs().build();
+        return peers.isEmpty()
+                ? Optional.empty()
+                : LatencyKind.describeOutlier(own, busyPeers.isEmpty() ? peers : busyPeers);
+    }
+}

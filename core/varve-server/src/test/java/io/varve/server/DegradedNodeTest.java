@@ -1,0 +1,67 @@
+package io.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.server.placement.NodeHealth;
+import io.varve.testkit.VirtualCpu;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Nodes that answer probes but serve commits badly, in virtual time. */
+class DegradedNodeTest {
+    private static final int SHARD_COUNT = 6;
+    private static final long NETWORK_DELAY_NANOS = 150_000_000;
+
+    enum Fault {
+        NETWORK_DELAY,
+        BUSY_CPU,
+        SLOW_STORE,
+        FAILING_LOG
+    }
+
+    private final VirtualCluster cluster = VirtualCluster.startBalanced(Long.getLong("varve.seed", 1), 3, SHARD_COUNT);
+    private final VirtualLoad load = new VirtualLoad(cluster);
+    private final Set<String> faultyAddresses = new HashSet<>();
+
+    @ParameterizedTest
+    @EnumSource
+    void onlyTheOutlierReportsDegradation(Fault fault) {
+        injectFault(fault, cluster.getProcess(0));
+        load.runFor(Duration.ofSeconds(3));
+
+        assertThat(List.of(0, 1, 2))
+                .map(index -> readHealth(index).isDegraded())
+                .containsExactly(true, false, false);
+    }
+
+    private NodeHealth readHealth(int index) {
+        return cluster.environment.await(cluster.getProcess(index).node.readHealth());
+    }
+
+    private Cancellable injectFault(Fault fault, VirtualProcess process) {
+        faultyAddresses.add(process.address);
+        VirtualCpu cpu = new VirtualCpu(cluster.environment, 1);
+        Cancellable busyLoops = cpu.startBusyLoops(fault == Fault.BUSY_CPU ? 16 : 0);
+        switch (fault) {
+            case NETWORK_DELAY ->
+                cluster.extraDelayNanos = from -> faultyAddresses.contains(from) ? NETWORK_DELAY_NANOS : 0;
+            case BUSY_CPU -> {
+                process.getEnvironment().setCpu(cpu);
+                process.taskNanos = 10_000;
+            }
+            case SLOW_STORE -> process.storeSlowdown = 15;
+            case FAILING_LOG -> process.isLogFailing = true;
+        }
+        return () -> {
+            faultyAddresses.remove(process.address);
+            busyLoops.cancel();
+            process.storeSlowdown = 1;
+            process.isLogFailing = false;
+        };
+    }
+}
