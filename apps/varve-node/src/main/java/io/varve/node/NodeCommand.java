@@ -7,6 +7,7 @@ import io.varve.server.NodeAddresses;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.server.Startup;
+import io.varve.server.logging.AsyncLog;
 import io.varve.server.logging.JsonLogLayout;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
@@ -150,7 +151,8 @@ public final class NodeCommand implements Callable<Integer> {
                 throw new ParameterException(commandLine, "--log-format is '" + logFormat + "'; expected text or json");
         }
         CountDownLatch stopped = new CountDownLatch(1);
-        try (ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
+        try (AsyncLog log = AsyncLog.installAtRoot();
+                ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
             Startup.awaitResult(PartitionedObjectStore.checkNotPartition(store));
             NodeServer server = NodeServer.start(
                     store,
@@ -159,6 +161,8 @@ public final class NodeCommand implements Callable<Integer> {
                     buildOptions());
             Runnable shutdown = () -> {
                 server.close();
+                // The JVM halts when this hook returns.
+                log.close();
                 stopped.countDown();
             };
             Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "varve-shutdown"));
