@@ -46,16 +46,36 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
                 MAX_SHARD_COUNT);
         return read(store, environment)
                 .thenCompose(existing -> existing.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> initializeStore(store, environment, shardCountIfNew)
+                        .orElseGet(() -> hasShardData(new StoreClient(store, new ObjectFormat(0), environment))
+                                .thenCompose(isUsed -> isUsed
+                                        ? CompletableFuture.completedFuture(null)
+                                        : initializeStore(store, environment, shardCountIfNew))
                                 .thenCompose(ignored -> read(store, environment))
                                 .thenApply(created -> created.orElseThrow(() -> new MissingObjectException(KEY)))));
+    }
+
+    /** Returns whether a leader has written to the store, in which case a missing identity or root is a loss. */
+    private static CompletableFuture<Boolean> hasShardData(StoreClient client) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        Futures.propagateResult(
+                client.listPages("shards/", page -> {
+                            if (page.entries().stream()
+                                    .anyMatch(entry -> !entry.key().endsWith("/root"))) {
+                                result.complete(true);
+                                client.close();
+                            }
+                            return CompletableFuture.completedFuture(null);
+                        })
+                        .thenApply(ignored -> false),
+                result);
+        return result;
     }
 
     /**
      * The first root of shard 0 decides the cluster id. Once that shard has had a leader, the identity was written, and
      * another one with a different shard count would hide existing databases.
      */
-    private static CompletableFuture<?> initializeStore(ObjectStore store, Environment environment, int shardCount) {
+    private static CompletableFuture<Void> initializeStore(ObjectStore store, Environment environment, int shardCount) {
         StoreClient client =
                 new StoreClient(store, new ObjectFormat(environment.getRandom().nextLong()), environment);
         String key = ShardLayout.getRootKey(0);

@@ -32,6 +32,9 @@ public final class LogReplica {
     /** A failover gives many standbys a gap at once. Reading them all then would delay the new leaders' writes. */
     private static final long GAP_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Bounds the listings of a reader that catches up for every request. */
+    private static final long HOLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ShardLog log;
     private final IndexCache indexCache;
     private final SharedBarrier catchUpBarrier;
@@ -47,6 +50,7 @@ public final class LogReplica {
     private int appliedEntryCount;
     private CompletableFuture<Void> firstRootRead = CompletableFuture.completedFuture(null);
     private boolean hasReadTail;
+    private boolean isHoleCheckRecent;
     private boolean isGapRepairScheduled;
     private long takenIndexCount;
     private OptionalLong lastSegmentNanos = OptionalLong.empty();
@@ -264,10 +268,38 @@ public final class LogReplica {
     }
 
     private CompletableFuture<Void> readChain() {
-        return awaitFirstRoot()
-                .thenCompose(ignored -> LogWalker.walkToGap(log, getEnd(), hasReadTail))
-                .thenCompose(walk -> log.readRoot().thenApply(rootAfterWalk -> acceptWalk(walk, rootAfterWalk)))
-                .thenCompose(isValid -> isValid ? CompletableFuture.completedFuture(null) : readChain());
+        return awaitFirstRoot().thenCompose(ignored -> readChain(null));
+    }
+
+    /** {@code writtenSlot} is a slot that was known to be written before this call. */
+    private CompletableFuture<Void> readChain(@Nullable LogPosition writtenSlot) {
+        return LogWalker.walkToGap(log, getEnd(), hasReadTail).thenCompose(walk -> {
+            LogPosition gap = walk.getEnd();
+            CompletableFuture<Boolean> isDeclaredDurable = isStreaming() || isHoleCheckRecent
+                    ? CompletableFuture.completedFuture(false)
+                    : HoleCheck.isDeclaredDurable(log, gap);
+            return log.readRoot().thenCompose(rootAfterWalk -> {
+                if (!acceptWalk(walk, rootAfterWalk)) {
+                    return readChain(null);
+                }
+                if (gap.equals(writtenSlot)) {
+                    throw new MissingObjectException(log.getSlotKey(gap));
+                }
+                // The slot may have been written after the walk read it, so only another walk can prove a loss.
+                return isDeclaredDurable.thenCompose(isDurable -> isDurable
+                                || rootAfterWalk.epoch().number() > gap.epoch().number()
+                        ? readChain(gap)
+                        : recordHoleCheck());
+            });
+        });
+    }
+
+    private CompletableFuture<Void> recordHoleCheck() {
+        if (!isHoleCheckRecent) {
+            isHoleCheckRecent = true;
+            log.store().getEventLoop().schedule(HOLE_CHECK_INTERVAL_NANOS, () -> isHoleCheckRecent = false);
+        }
+        return CompletableFuture.completedFuture(null);
     }
 
     private void connectEarlySegments() {

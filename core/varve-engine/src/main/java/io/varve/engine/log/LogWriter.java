@@ -143,8 +143,10 @@ public final class LogWriter {
     }
 
     private CompletableFuture<Void> writeSegment(PendingSegment pending) {
-        LogEntry.Segment segment =
-                pending.toSegment(listener.finishSegment(pending.position, pending.blocks), open.position.keyCount());
+        LogEntry.Segment segment = pending.toSegment(
+                listener.finishSegment(pending.position, pending.blocks)
+                        .concat(HoleCheck.encodeDurableSequence(getDurableSequence())),
+                open.position.keyCount());
         Priority priority = pacer.recordCut(pending.records.size(), pending.getSize(), pending.startNanos);
         // Each collection during the write would otherwise copy the decisions' buffers.
         pending.records.clear();
