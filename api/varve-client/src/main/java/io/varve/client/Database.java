@@ -8,7 +8,6 @@ import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DeleteTag;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.EstimateRelease;
-import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.GetTransaction;
 import io.varve.protocol.v1.ListHistory;
@@ -250,33 +249,67 @@ public final class Database {
      * @return the expiry horizon, which stops at the latest version and at the base version of any open transaction
      */
     public long expireVersions(long beforeVersion) {
-        return startExpiry(beforeVersion, "").awaitResult();
+        return startExpiry(ExpiryRule.beforeVersion(beforeVersion), "").awaitResult();
     }
 
     public long expireVersions(long beforeVersion, RequestId requestId) {
-        return startExpiry(beforeVersion, requestId.toString()).awaitResult();
+        return startExpiry(ExpiryRule.beforeVersion(beforeVersion), requestId.toString())
+                .awaitResult();
     }
 
     public CompletableFuture<Long> expireVersionsAsync(long beforeVersion) {
-        return startExpiry(beforeVersion, "").toFuture();
+        return startExpiry(ExpiryRule.beforeVersion(beforeVersion), "").toFuture();
+    }
+
+    /** Like {@link #expireVersions(long)}, for the versions that {@code rule} selects. */
+    public long expireVersions(ExpiryRule rule) {
+        return startExpiry(rule, "").awaitResult();
+    }
+
+    public long expireVersions(ExpiryRule rule, RequestId requestId) {
+        return startExpiry(rule, requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<Long> expireVersionsAsync(ExpiryRule rule) {
+        return startExpiry(rule, "").toFuture();
+    }
+
+    /** Returns the erasure of all versions that have been expired or dropped under this name so far. */
+    public Erasure getErasure() {
+        return Erasure.startRead(this).awaitResult();
+    }
+
+    public CompletableFuture<Erasure> getErasureAsync() {
+        return Erasure.startRead(this).toFuture();
     }
 
     /** Counts what {@link #expireVersions} would remove, by scanning the block entries of this database. */
     public ReleaseEstimate estimateExpiry(long beforeVersion) {
-        return ReleaseEstimate.fromPages(listEstimatePages(beforeVersion, false).toList());
+        return estimateExpiry(ExpiryRule.beforeVersion(beforeVersion));
+    }
+
+    public ReleaseEstimate estimateExpiry(ExpiryRule rule) {
+        return ReleaseEstimate.fromPages(listEstimatePages(rule.toEstimate()).toList());
     }
 
     public CompletableFuture<ReleaseEstimate> estimateExpiryAsync(long beforeVersion) {
-        return listEstimatePages(beforeVersion, false).toListAsync().thenApply(ReleaseEstimate::fromPages);
+        return estimateExpiryAsync(ExpiryRule.beforeVersion(beforeVersion));
+    }
+
+    public CompletableFuture<ReleaseEstimate> estimateExpiryAsync(ExpiryRule rule) {
+        return listEstimatePages(rule.toEstimate()).toListAsync().thenApply(ReleaseEstimate::fromPages);
     }
 
     /** Counts what {@link VarveClient#forceDropDatabase} would remove. */
     public ReleaseEstimate estimateDrop() {
-        return ReleaseEstimate.fromPages(listEstimatePages(0, true).toList());
+        return ReleaseEstimate.fromPages(
+                listEstimatePages(EstimateRelease.newBuilder().setDrop(true)).toList());
     }
 
     public CompletableFuture<ReleaseEstimate> estimateDropAsync() {
-        return listEstimatePages(0, true).toListAsync().thenApply(ReleaseEstimate::fromPages);
+        return listEstimatePages(EstimateRelease.newBuilder().setDrop(true))
+                .toListAsync()
+                .thenApply(ReleaseEstimate::fromPages);
     }
 
     /**
@@ -398,20 +431,18 @@ public final class Database {
                 response -> response.getReceipt().getVersion());
     }
 
-    private Call<Long> startExpiry(long beforeVersion, String requestId) {
-        ExpireVersions.Builder expiry = ExpireVersions.newBuilder().setBeforeVersion(checkVersion(beforeVersion));
+    private Call<Long> startExpiry(ExpiryRule rule, String requestId) {
         return startMutation(
-                Request.newBuilder().setRequestId(requestId).setExpireVersions(expiry),
+                newTimedRequest().setRequestId(requestId).setExpireVersions(rule.toMessage()),
                 response -> response.getReceipt().getVersion());
     }
 
-    private Listing<ReleaseEstimatePage> listEstimatePages(long beforeVersion, boolean isDrop) {
-        return new Listing<>(PageSources.estimateRelease(
-                this,
-                EstimateRelease.newBuilder()
-                        .setBeforeVersion(checkVersion(beforeVersion))
-                        .setDrop(isDrop)
-                        .build()));
+    private Listing<ReleaseEstimatePage> listEstimatePages(EstimateRelease.Builder query) {
+        return new Listing<>(PageSources.estimateRelease(this, query.build()));
+    }
+
+    Request.Builder newTimedRequest() {
+        return Request.newBuilder().setClientTimeMs(dispatcher.getEnvironment().currentTimeMillis());
     }
 
     static long checkVersion(long version) {

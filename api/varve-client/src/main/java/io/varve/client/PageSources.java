@@ -97,13 +97,15 @@ final class PageSources {
 
     static PageSource<ReleaseEstimatePage> estimateRelease(Database database, EstimateRelease query) {
         return limit -> database.startRead(
-                Request.newBuilder().setEstimateRelease(query),
+                database.newTimedRequest().setEstimateRelease(query),
                 response -> newPage(
                         List.of(response.getReleaseEstimate()),
                         !response.getReleaseEstimate().getContinuation().isEmpty(),
                         last -> estimateRelease(
                                 database,
                                 query.toBuilder()
+                                        .clearExpiry()
+                                        .setBeforeVersion(last.getHorizon())
                                         .setContinuation(last.getContinuation())
                                         .build())));
     }

@@ -13,6 +13,7 @@ import io.varve.cli.command.Plugins;
 import io.varve.cli.command.SignalHook;
 import io.varve.cli.database.DatabaseCommand;
 import io.varve.cli.history.DiffCommand;
+import io.varve.cli.history.ErasureCommand;
 import io.varve.cli.history.ExpireCommand;
 import io.varve.cli.history.HistoryCommand;
 import io.varve.cli.history.RestoreCommand;
@@ -78,6 +79,7 @@ public final class VarveCommand implements Invocation.Holder {
             RestoreCommand.class,
             WatchCommand.class,
             ExpireCommand.class,
+            ErasureCommand.class,
             TransactionCommand.class,
             OutcomeCommand.class,
             ResolveCommand.class,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.varve.client.Database;
+import io.varve.client.ExpiryRule;
 import io.varve.client.NotFoundException;
 import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
@@ -12,10 +13,12 @@ import io.varve.client.VersionConflictException;
 import io.varve.client.VersionExpiredException;
 import io.varve.localcluster.ClusterConfig;
 import io.varve.localcluster.LocalCluster;
+import io.varve.protocol.RequestId;
 import io.varve.simulator.LatencyProfile;
 import io.varve.storage.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,6 +139,33 @@ class HistoryCommandsTest {
     void dropNeedsNoConfirmationWithoutTerminal() {
         runJson("db", "drop", name, "--yes").assertExitCode(0);
         assertError(runJson("history", name), "database_not_found");
+    }
+
+    @Test
+    void repeatedExpiryReturnsOriginalHorizon() {
+        RequestId requestId = RequestId.generate();
+        long horizon = database.getSnapshot().getVersion();
+        for (int run = 0; run < 2; run++) {
+            JsonNode expiry = runJson("expire", name, "--keep-versions", 1, "--yes", "--request-id", requestId)
+                    .parseJson(0);
+            assertThat(expiry.get("horizon").asLong()).isEqualTo(horizon);
+            database.newCommit().truncateTable("events").commit();
+        }
+    }
+
+    @Test
+    void erasureIsIncompleteDirectlyAfterExpiry() {
+        assertThat(runJson("erasure", name, "--wait", "1m")
+                        .parseJson(0)
+                        .get("complete")
+                        .asBoolean())
+                .isTrue();
+        assertThat(database.expireVersions(ExpiryRule.olderThan(Duration.ZERO))).isPositive();
+
+        assertThat(runJson("erasure", name).parseJson(0).get("complete").asBoolean())
+                .isFalse();
+        runJson("erasure", name, "--wait", "10ms").assertExitCode(1);
+        assertError(runJson("erasure", "misspelled"), "database_not_found");
     }
 
     @Test

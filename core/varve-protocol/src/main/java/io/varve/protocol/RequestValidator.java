@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.CodedOutputStream;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.CreateTag;
+import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.JobSummary;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
@@ -62,11 +63,14 @@ public final class RequestValidator {
                         request.getWatch().getAfterVersion());
                 checkLimit("wait_ms", request.getWatch().getWaitMs(), Limits.MAX_WATCH_WAIT_MILLIS);
             }
-            case ESTIMATE_RELEASE ->
+            case EXPIRE_VERSIONS -> validateExpiry(request, request.getExpireVersions());
+            case ESTIMATE_RELEASE -> {
+                validateExpiry(request, request.getEstimateRelease().getExpiry());
                 checkLimit(
                         "Continuation size in bytes",
                         request.getEstimateRelease().getContinuation().size(),
                         Limits.MAX_CONTINUATION_BYTES);
+            }
             default -> {}
         }
         TransactionValidator.validateRequest(request);
@@ -129,6 +133,17 @@ public final class RequestValidator {
         checkArgument(
                 !tag.getName().matches("-?[0-9]+"), "Tag name '%s' could be mistaken for a version", tag.getName());
         checkArgument(tag.hasVersion(), "create_tag has no version");
+    }
+
+    private static void validateExpiry(Request request, ExpireVersions expiry) {
+        checkArgument(
+                !expiry.hasKeptVersionCount() || expiry.getKeptVersionCount() >= 1,
+                "kept_version_count is %s; expected at least 1",
+                expiry.getKeptVersionCount());
+        checkArgument(expiry.getMinAgeMs() >= 0, "min_age_ms %s is negative", expiry.getMinAgeMs());
+        checkArgument(
+                !expiry.hasMinAgeMs() || request.getClientTimeMs() > 0,
+                "min_age_ms requires a positive client_time_ms");
     }
 
     private static void validateRestore(Restore restore) {

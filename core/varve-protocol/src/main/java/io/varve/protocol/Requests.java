@@ -12,6 +12,7 @@ import io.varve.protocol.v1.ShardFilter;
 import io.varve.protocol.v1.TableChange;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
@@ -47,7 +48,7 @@ public final class Requests {
                     ABORT_TRANSACTION -> Kind.MUTATION;
             case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Kind.READ;
             case CREATE_TAG, DELETE_TAG, RESTORE, EXPIRE_VERSIONS -> Kind.MUTATION;
-            case LIST_TAGS, WATCH, ESTIMATE_RELEASE -> Kind.READ;
+            case LIST_TAGS, WATCH, ESTIMATE_RELEASE, GET_ERASURE -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
             case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->
                 Kind.READ;
@@ -178,5 +179,15 @@ public final class Requests {
     /** Returns how long a node may hold {@code request} while it has nothing to return. */
     public static long getWaitNanos(Request request) {
         return TimeUnit.MILLISECONDS.toNanos(request.getWatch().getWaitMs());
+    }
+
+    /** Returns a reading of the client's clock. It can be old, because callers save request ids. */
+    public static OptionalLong findClientTimeMillis(Request request) {
+        if (request.hasClientTimeMs()) {
+            return OptionalLong.of(request.getClientTimeMs());
+        }
+        return request.getRequestId().isEmpty() || getKind(request) != Kind.MUTATION
+                ? OptionalLong.empty()
+                : OptionalLong.of(RequestId.parse(request.getRequestId()).getIssueTimeMillis());
     }
 }

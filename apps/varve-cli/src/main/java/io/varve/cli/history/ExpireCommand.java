@@ -7,12 +7,9 @@ import io.varve.cli.command.ConfirmationOptions;
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.Database;
+import io.varve.client.ExpiryRule;
 import io.varve.client.Job;
-import io.varve.client.RejectedException;
-import io.varve.protocol.v1.FailureCode;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,33 +61,22 @@ public final class ExpireCommand extends MutationCommand {
                 "Exactly one of --before-version, --keep-versions and --older-than is required");
         confirmation.requireConfirmation();
         Database database = job.getDatabase();
-        if (beforeVersion == null) {
-            job.setArguments(List.of("expire", String.valueOf(keptVersionCount), String.valueOf(minAge)));
-        }
-        long version = selectFirstKeptVersion(database);
-        checkArgument(version >= 0, "--before-version is %s; expected at least 0", version);
+        ExpiryRule rule = createRule();
         return confirmation.runConfirmed(
                 databaseName,
-                () -> database.estimateExpiry(version),
-                () -> new Fields().add("horizon", database.expireVersions(version)));
+                () -> database.estimateExpiry(rule),
+                () -> new Fields().add("horizon", database.expireVersions(rule)));
     }
 
-    private long selectFirstKeptVersion(Database database) {
+    private ExpiryRule createRule() {
         if (beforeVersion != null) {
-            return beforeVersion;
+            checkArgument(beforeVersion >= 0, "--before-version is %s; expected at least 0", beforeVersion);
+            return ExpiryRule.beforeVersion(beforeVersion);
         }
         if (keptVersionCount != null) {
             checkArgument(keptVersionCount >= 1, "--keep-versions is %s; expected at least 1", keptVersionCount);
-            return Math.max(0, database.getSnapshot().getVersion() - keptVersionCount + 1);
+            return ExpiryRule.keepVersions(keptVersionCount);
         }
-        try {
-            return database.getSnapshot(Instant.now().minus(requireNonNull(minAge)))
-                    .getVersion();
-        } catch (RejectedException e) {
-            if (e.getCode() == FailureCode.VERSION_NOT_FOUND || e.getCode() == FailureCode.VERSION_EXPIRED) {
-                return 0;
-            }
-            throw e;
-        }
+        return ExpiryRule.olderThan(requireNonNull(minAge));
     }
 }

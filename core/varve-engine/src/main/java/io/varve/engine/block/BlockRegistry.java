@@ -3,6 +3,7 @@ package io.varve.engine.block;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.ObjectEntry;
+import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
@@ -52,6 +53,19 @@ public final class BlockRegistry {
                         .addAllBlockSizes(blockSizes)
                         .setChecksumSum(checksumSum)
                         .build());
+    }
+
+    /** Returns up to {@code maxCount} registered log segments whose names follow {@code afterName}. */
+    public static List<BlockObject> findSegments(IndexView view, String afterName, int maxCount) {
+        Cursor cursor = view.scan(
+                Family.OBJECTS,
+                Keys.getPrefixEnd(Keys.encode(afterName.isEmpty() ? "log/" : afterName)),
+                Keys.encode("log0"));
+        List<BlockObject> segments = new ArrayList<>();
+        while (segments.size() < maxCount && cursor.next()) {
+            segments.add(new BlockObject(Keys.decodeName(cursor.getKey(), 0), OBJECTS.parseValue(cursor.getValue())));
+        }
+        return segments;
     }
 
     /** Returns the number of referenced blocks in a value of {@link Family#OBJECTS}. */

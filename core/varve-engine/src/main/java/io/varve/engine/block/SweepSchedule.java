@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The durable queue of directories to sweep. A directory is swept again at doubling ages, because a write that was
@@ -41,12 +42,24 @@ public final class SweepSchedule {
 
     /** Queues one more sweep of {@code directory}. It is due in the future, so no running sweep has the same entry. */
     public static void addSingleSweep(Decision decision, String directory) {
-        long dueMillis = (decision.getShardTimeMillis() / SINGLE_SWEEP_WINDOW_MILLIS + 1) * SINGLE_SWEEP_WINDOW_MILLIS;
+
         SweepEntry lastSweep = SweepEntry.newBuilder()
                 .setDirectory(directory)
                 .setSweepCount(MAX_SWEEP_COUNT)
                 .build();
-        putSweep(decision.getBatch(), new Sweep(dueMillis, lastSweep));
+        putSweep(decision.getBatch(), new Sweep(getSingleSweepMillis(decision), lastSweep));
+    }
+
+    /** Returns a shard time by which the first sweep for all garbage so far is due. */
+    public static long getSingleSweepMillis(Decision decision) {
+        return (decision.getShardTimeMillis() / SINGLE_SWEEP_WINDOW_MILLIS + 1) * SINGLE_SWEEP_WINDOW_MILLIS;
+    }
+
+    /** Returns whether every sweep that was queued for {@code dueMillis} or earlier has succeeded. */
+    public static boolean isSweptUntil(Decision decision, long dueMillis) {
+        return !decision.getView()
+                .scan(Family.SWEEPS, Keys.encode(0), Keys.encode(dueMillis + 1))
+                .next();
     }
 
     /** Returns how long the oldest queued sweep has been due at {@code shardTimeMillis}, or zero if none is due. */
@@ -57,12 +70,16 @@ public final class SweepSchedule {
                 : 0;
     }
 
-    public static List<Sweep> findDueSweeps(Decision decision) {
+    /** The first sweep of a directory stays due while {@code mustWait} holds for it. */
+    public static List<Sweep> findDueSweeps(Decision decision, Predicate<String> mustWait) {
         Cursor cursor =
                 decision.getView().scan(Family.SWEEPS, Keys.encode(0), Keys.encode(decision.getShardTimeMillis() + 1));
         List<Sweep> sweeps = new ArrayList<>();
         while (sweeps.size() < MAX_DUE_SWEEPS && cursor.next()) {
-            sweeps.add(new Sweep(ByteBuffer.wrap(cursor.getKey()).getLong(), SWEEPS.parseValue(cursor.getValue())));
+            SweepEntry entry = SWEEPS.parseValue(cursor.getValue());
+            if (entry.getSweepCount() > 0 || !mustWait.test(entry.getDirectory())) {
+                sweeps.add(new Sweep(ByteBuffer.wrap(cursor.getKey()).getLong(), entry));
+            }
         }
         return sweeps;
     }

@@ -58,7 +58,8 @@ public final class Databases {
         ReleaseQueue.addDatabase(decision, request.getDatabase());
         putDatabase(decision, request.getDatabase(), database.toBuilder().setDropped(true));
         return Response.newBuilder()
-                .setReceipt(newReceipt(request, database.getVersion(), decision.getWallTimeMillis()))
+                .setReceipt(newReceipt(
+                        request, database.getVersion(), decision.getWallTime().millis()))
                 .build();
     }
 
@@ -121,7 +122,8 @@ public final class Databases {
     public static Response commitEmptyJob(Decision decision, Request request) {
         DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
         return Response.newBuilder()
-                .setReceipt(newReceipt(request, database.getVersion(), decision.getWallTimeMillis()))
+                .setReceipt(newReceipt(
+                        request, database.getVersion(), decision.getWallTime().millis()))
                 .build();
     }
 
@@ -135,8 +137,7 @@ public final class Databases {
     static CommitReceipt.Builder publishVersion(
             Decision decision, Request request, DatabaseEntry.Builder database, Manifest.Builder manifest) {
         checkState(!database.hasPreparedCommit(), "Database '%s' has an unfinished commit", request.getDatabase());
-        // Commit times never decrease, so that a search by time is well defined under clock skew.
-        long timeMillis = Math.max(database.getCommitTimeMs(), decision.getWallTimeMillis());
+        long timeMillis = CommitTimes.assignTime(decision.getWallTime(), database, manifest);
         putDatabase(decision, request.getDatabase(), database.setCommitTimeMs(timeMillis));
         manifest.setVersion(database.getVersion())
                 .setCommitTimeMs(timeMillis)

@@ -3,18 +3,27 @@ package io.varve.engine.catalog;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Query;
+import io.varve.engine.state.WallTime;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.EstimateRelease;
+import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Expires versions, and counts what an expiry or a drop would release. */
 public final class Expiry {
     private static final int ESTIMATE_PAGE_ENTRIES = 4096;
+    /** A smaller skew only delays an expiry. The client's reading also ages while its request is re-sent. */
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
 
     private Expiry() {}
 
@@ -22,13 +31,16 @@ public final class Expiry {
     public static Response expireVersions(Decision decision, Request request, OptionalLong minBaseVersion) {
         String name = request.getDatabase();
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
-        long horizon = computeHorizon(database, request.getExpireVersions().getBeforeVersion(), minBaseVersion);
+        long beforeVersion =
+                resolveRule(decision.getView(), decision.getWallTime(), request, request.getExpireVersions());
+        long horizon = computeHorizon(database, beforeVersion, minBaseVersion);
         if (horizon > Retention.getHorizon(database)) {
             Databases.putDatabase(decision, name, database.toBuilder().setExpiryHorizon(horizon));
             ReleaseQueue.addDatabase(decision, name);
         }
         return Response.newBuilder()
-                .setReceipt(Databases.newReceipt(request, horizon, decision.getWallTimeMillis()))
+                .setReceipt(Databases.newReceipt(
+                        request, horizon, decision.getWallTime().millis()))
                 .build();
     }
 
@@ -38,9 +50,11 @@ public final class Expiry {
         String name = request.getDatabase();
         EstimateRelease estimate = request.getEstimateRelease();
         DatabaseEntry before = Databases.getDatabase(view, name);
-        long horizon = estimate.getDrop()
-                ? before.getVersion() + 1
-                : computeHorizon(before, estimate.getBeforeVersion(), minBaseVersion);
+        long beforeVersion = estimate.hasExpiry()
+                ? resolveRule(view, query.getWallTime(), request, estimate.getExpiry())
+                : estimate.getBeforeVersion();
+        long horizon =
+                estimate.getDrop() ? before.getVersion() + 1 : computeHorizon(before, beforeVersion, minBaseVersion);
         DatabaseEntry after = before.toBuilder()
                 .setExpiryHorizon(horizon)
                 .setDropped(estimate.getDrop())
@@ -60,6 +74,36 @@ public final class Expiry {
                         locations.stream().mapToLong(BlockLocation::getSize).sum())
                 .setContinuation(garbage.continuation());
         return Response.newBuilder().setReleaseEstimate(page).build();
+    }
+
+    /** Returns the lowest version that {@code rule} keeps. */
+    private static long resolveRule(IndexView view, @Nullable WallTime now, Request request, ExpireVersions rule) {
+        DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
+        return switch (rule.getRuleCase()) {
+            case BEFORE_VERSION, RULE_NOT_SET -> rule.getBeforeVersion();
+            case KEPT_VERSION_COUNT -> database.getVersion() - rule.getKeptVersionCount() + 1;
+            case MIN_AGE_MS -> {
+                long nowMillis =
+                        now == null ? request.getClientTimeMs() : getMinTimeMillis(now, request.getClientTimeMs());
+                yield CommitTimes.findVersionByAllClocks(
+                        view, request.getDatabase(), database, nowMillis - rule.getMinAgeMs());
+            }
+        };
+    }
+
+    /** Returns the lowest reading of all clocks (R15), or fails with {@code CLOCK_SKEW}. */
+    private static long getMinTimeMillis(WallTime now, long clientMillis) {
+        long minMillis = Math.min(now.getMinMillis(), clientMillis);
+        if (Math.max(now.getMaxMillis(), clientMillis) - minMillis > MAX_CLOCK_SKEW.toMillis()) {
+            throw new FailureException(
+                    FailureCode.CLOCK_SKEW,
+                    "An expiry by age requires clocks within " + MAX_CLOCK_SKEW.toMinutes()
+                            + " minutes of each other; the client's reads " + Instant.ofEpochMilli(clientMillis)
+                            + ", the leader's " + Instant.ofEpochMilli(now.nodeMillis())
+                            + " and its reference, the store's or else the monotonic clock, "
+                            + Instant.ofEpochMilli(now.referenceMillis()));
+        }
+        return minMillis;
     }
 
     private static long computeHorizon(DatabaseEntry database, long beforeVersion, OptionalLong minBaseVersion) {

@@ -12,6 +12,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Manifest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +49,7 @@ final class GarbageScan {
     record Entry(Family family, ByteString key, ByteString value) {}
 
     /** {@code continuation} is empty after the last page. */
-    record Page(List<Entry> entries, ByteString continuation) {}
+    record Page(List<Entry> entries, List<Manifest> redactedManifests, ByteString continuation) {}
 
     private record TableVersion(String table, long version) {}
 
@@ -75,6 +76,7 @@ final class GarbageScan {
     /** Returns the garbage among at most {@code maxWorkCount} entries from {@code continuation}, initially empty. */
     Page readPage(List<Family> families, ByteString continuation, int maxWorkCount) {
         List<Entry> garbage = new ArrayList<>();
+        List<Manifest> redactedManifests = new ArrayList<>();
         int firstIndex = continuation.isEmpty() ? 0 : Byte.toUnsignedInt(continuation.byteAt(0));
         long byteCount = 0;
         for (int index = firstIndex; index < families.size(); index++) {
@@ -89,16 +91,19 @@ final class GarbageScan {
                 if (workCount++ >= maxWorkCount || byteCount >= MAX_PAGE_BYTES) {
                     return new Page(
                             garbage,
+                            redactedManifests,
                             ByteString.copyFrom(new byte[] {(byte) index})
                                     .concat(entry.key().substring(databaseKey.length)));
                 }
                 byteCount += entry.value().size();
                 if (!isNeeded(entry)) {
                     garbage.add(entry);
+                } else if (entry.family() == Family.MANIFESTS) {
+                    redactManifest(entry).ifPresent(redactedManifests::add);
                 }
             }
         }
-        return new Page(garbage, ByteString.EMPTY);
+        return new Page(garbage, redactedManifests, ByteString.EMPTY);
     }
 
     /** Returns the locations that {@code entries} reference. The entries of an unfinished commit are not references. */
@@ -136,6 +141,22 @@ final class GarbageScan {
         return version == database.getFirstVersion()
                 || retention.isRetained(version)
                 || retention.isRetained(version - 1);
+    }
+
+    /** Returns a needed manifest without the content of expired versions, if it has any. */
+    private Optional<Manifest> redactManifest(Entry entry) {
+        long version = Versions.decodeVersion(entry.key().toByteArray());
+        if (retention.isRetained(version) && retention.isRetained(version - 1)) {
+            return Optional.empty();
+        }
+        Manifest manifest = Versions.MANIFESTS.parseValue(entry.value());
+        Manifest.Builder redacted = manifest.toBuilder();
+        if (!retention.isRetained(version)) {
+            redacted.clearMessage().clearTables();
+        } else if (ErasureMigration.quotesPredicate(view, manifest)) {
+            redacted.setMessage(ErasureMigration.REDACTED_MESSAGE);
+        }
+        return Optional.of(redacted.build()).filter(result -> !result.equals(manifest));
     }
 
     private boolean isBlockNeeded(String table, LocatedBlock block) {

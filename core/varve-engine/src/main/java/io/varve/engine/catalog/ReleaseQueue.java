@@ -16,22 +16,31 @@ import java.util.Optional;
 
 /** The durable queue of database names that have lost versions, and the bounded steps that delete their entries. */
 public final class ReleaseQueue {
-    private static final StateFamily<ReleaseEntry> RELEASES = new StateFamily<>(Family.RELEASES, ReleaseEntry.parser());
+    static final StateFamily<ReleaseEntry> RELEASES = new StateFamily<>(Family.RELEASES, ReleaseEntry.parser());
 
     /**
      * The result of one step.
      *
-     * @param nextName the lowest name that the next step of this round considers
+     * @param hasMore whether the scan of the database {@code name} can continue in this round
      * @param deletedBytes the size of the deleted entries of each family
      */
-    public record Step(String nextName, Map<Family, Long> deletedBytes) {}
+    public record Step(String name, boolean hasMore, Map<Family, Long> deletedBytes) {}
 
     private ReleaseQueue() {}
 
     /** A scan in progress continues and then repeats, so frequent expiries cannot keep it from finishing. */
     static void addDatabase(Decision decision, String name) {
+        addDatabase(decision, name, decision.getLogPosition());
+    }
+
+    /** Queues versions that were removed at or after the log position {@code firstPosition}. */
+    static void addDatabase(Decision decision, String name, long firstPosition) {
         ReleaseEntry previous = RELEASES.get(decision.getView(), Keys.encode(name));
-        ReleaseEntry.Builder entry = previous == null ? ReleaseEntry.newBuilder() : previous.toBuilder();
+        ReleaseEntry.Builder entry =
+                previous == null ? ReleaseEntry.newBuilder().setFirstPosition(firstPosition) : previous.toBuilder();
+        if (!entry.getRepeat()) {
+            entry.setRepeatPosition(firstPosition);
+        }
         entry.setRepeat(!entry.getContinuation().isEmpty()).setLogPosition(decision.getLogPosition());
         RELEASES.put(decision.getBatch(), Keys.encode(name), entry.build());
     }
@@ -54,12 +63,12 @@ public final class ReleaseQueue {
             return Optional.empty();
         }
         String name = Keys.decodeName(cursor.getKey(), 0);
-        String nextName = name + '\1';
+
         ReleaseEntry entry = RELEASES.parseValue(cursor.getValue());
         Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
         // The open segment may hold expired blocks, and is not registered until it is cut.
         if (entry.getLogPosition() == decision.getLogPosition()) {
-            return Optional.of(new Step(nextName, deletedBytes));
+            return Optional.of(new Step(name, false, deletedBytes));
         }
         GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));
         GarbageScan.Page page = scan.readPage(GarbageScan.ALL_FAMILIES, entry.getContinuation(), maxEntryCount);
@@ -71,7 +80,11 @@ public final class ReleaseQueue {
                     (long) garbage.key().size() + garbage.value().size(),
                     Long::sum);
         }
+        page.redactedManifests().forEach(manifest -> Versions.putManifest(decision.getBatch(), name, manifest));
         boolean isFinished = page.continuation().isEmpty();
+        if (isFinished) {
+            ErasureQueue.addErasure(decision, name, entry.getFirstPosition());
+        }
         if (isFinished && !entry.getRepeat()) {
             decision.getBatch().delete(Family.RELEASES, cursor.getKey());
         } else {
@@ -81,8 +94,9 @@ public final class ReleaseQueue {
                     entry.toBuilder()
                             .setContinuation(page.continuation())
                             .setRepeat(entry.getRepeat() && !isFinished)
+                            .setFirstPosition(isFinished ? entry.getRepeatPosition() : entry.getFirstPosition())
                             .build());
         }
-        return Optional.of(new Step(isFinished ? nextName : name, deletedBytes));
+        return Optional.of(new Step(name, !isFinished, deletedBytes));
     }
 }

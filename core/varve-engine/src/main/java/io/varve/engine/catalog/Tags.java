@@ -48,7 +48,7 @@ public final class Tags {
         TagDescriptor tag = TagDescriptor.newBuilder()
                 .setName(create.getName())
                 .setVersion(create.getVersion())
-                .setCreateTimeMs(decision.getWallTimeMillis())
+                .setCreateTimeMs(decision.getWallTime().millis())
                 .build();
         TAGS.put(decision.getBatch(), key, tag);
         return updateCounts(decision, request, database, tag.getVersion(), 1);
@@ -126,7 +126,8 @@ public final class Tags {
         Databases.putDatabase(
                 decision, request.getDatabase(), database.toBuilder().setTagCount(database.getTagCount() + delta));
         return Response.newBuilder()
-                .setReceipt(Databases.newReceipt(request, version, decision.getWallTimeMillis()))
+                .setReceipt(Databases.newReceipt(
+                        request, version, decision.getWallTime().millis()))
                 .build();
     }
 

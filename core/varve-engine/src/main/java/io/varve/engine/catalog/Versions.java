@@ -24,7 +24,6 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 
 /** The manifests of a database, keyed newest first, and the reads that select versions. */
 public final class Versions {
@@ -33,9 +32,6 @@ public final class Versions {
     /** Skips the deltas: every block read needs its version's manifest, which can list 100,000 removed blocks. */
     private static final StateFamily<ManifestHeader> HEADERS =
             new StateFamily<>(Family.MANIFESTS, DiscardUnknownFieldsParser.wrap(ManifestHeader.parser()));
-
-    /** A search by time reads this many manifests in each store round trip. */
-    private static final int SEARCH_FAN_OUT = 16;
 
     private Versions() {}
 
@@ -72,6 +68,10 @@ public final class Versions {
         return manifest;
     }
 
+    static ManifestHeader readHeader(IndexView view, String name, long version) {
+        return requireNonNull(HEADERS.get(view, encodeKey(name, version)));
+    }
+
     static void putManifest(WriteBatch batch, String name, Manifest manifest) {
         MANIFESTS.put(batch, encodeKey(name, manifest.getVersion()), manifest);
     }
@@ -87,33 +87,16 @@ public final class Versions {
     private static ManifestHeader findByTime(Query query, String name, long timeMillis) {
         IndexView view = query.getView();
         DatabaseEntry head = getHead(query, name);
-        // Versions up to `low` are at or before the time, and versions from `high` are after it.
-        long low = Retention.getHorizon(head) - 1;
-        long high = head.getVersion() + 1;
-        while (high - low > 1) {
-            long step = Math.max(1, (high - low) / SEARCH_FAN_OUT);
-            long end = high;
-            List<byte[]> keys = LongStream.iterate(low + step, version -> version < end, version -> version + step)
-                    .mapToObj(version -> encodeKey(name, version))
-                    .toList();
-            view.prefetchKeys(Family.MANIFESTS, keys);
-            for (byte[] key : keys) {
-                ManifestHeader manifest = requireNonNull(HEADERS.get(view, key));
-                if (manifest.getCommitTimeMs() > timeMillis) {
-                    high = manifest.getVersion();
-                    break;
-                }
-                low = manifest.getVersion();
-            }
-        }
+        long version = CommitTimes.findVersion(view, name, head, timeMillis);
         return getHeader(
-                query, name, low < Retention.getHorizon(head) ? findTaggedByTime(view, name, head, timeMillis) : low);
+                query,
+                name,
+                version < Retention.getHorizon(head) ? findTaggedByTime(view, name, head, timeMillis) : version);
     }
 
     /** A tagged version answers only for the time until its successor. An older one is no substitute for an expired one. */
     private static long findTaggedByTime(IndexView view, String name, DatabaseEntry head, long timeMillis) {
-        LongPredicate isAfterTime = version ->
-                requireNonNull(HEADERS.get(view, encodeKey(name, version))).getCommitTimeMs() > timeMillis;
+        LongPredicate isAfterTime = version -> readHeader(view, name, version).getCommitTimeMs() > timeMillis;
         if (isAfterTime.test(head.getFirstVersion())) {
             throw new FailureException(
                     FailureCode.VERSION_NOT_FOUND,

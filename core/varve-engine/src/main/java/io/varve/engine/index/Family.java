@@ -29,6 +29,8 @@ public enum Family {
     REPACKS(34, Access.RANGE),
     /** The current location of each repacked block, by its original location. */
     RELOCATIONS(35, Access.RANGE),
+    /** The finished releases whose deleted entries and blocks the store may still hold. */
+    ERASURES(36, Access.RANGE),
     /** The seal slot of each ended epoch. */
     SEALS(11, Access.RANGE),
     OPEN_TRANSACTIONS(20, Access.RESIDENT),

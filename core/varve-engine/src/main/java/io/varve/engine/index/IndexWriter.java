@@ -71,6 +71,14 @@ public final class IndexWriter implements AutoCloseable {
                 .thenRun(mergeScheduler::startDueMerges);
     }
 
+    /**
+     * Rewrites files until none of them holds a value of {@code families} in {@code ranges} that an earlier flush replaced or
+     * deleted. Calls must not overlap.
+     */
+    public CompletableFuture<Void> purgeRanges(List<Family> families, List<KeyRange> ranges) {
+        return new Purge(index, writer, options, families, ranges).run(mergeScheduler);
+    }
+
     /** Returns the most sorted runs in a family with an unfinished merge. Waiting cannot reduce those of any other. */
     public int getMergingRunCount() {
         return mergeScheduler.getMergingRunCount();

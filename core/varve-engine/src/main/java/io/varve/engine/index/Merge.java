@@ -1,6 +1,5 @@
 package io.varve.engine.index;
 
-import io.varve.engine.store.Priority;
 import io.varve.protocol.runtime.Futures;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -62,13 +61,11 @@ final class Merge {
         List<CompletableFuture<MergeInput>> candidates = inputs.stream()
                 .flatMap(run ->
                         run.sections.stream().takeWhile(section -> ByteArrays.isLess(section.startKey, maxEndKey)))
-                .map(section -> index.loader
-                        .loadFooter(section, Priority.BACKGROUND)
-                        .thenApply(footer -> new MergeInput(section, footer)))
+                .map(section -> MergeInput.load(index.loader, section))
                 .toList();
         return Futures.collectResults(candidates)
-                .thenCompose(loaded ->
-                        mergeRange(loaded, startKey, MergeInput.selectEndKey(loaded, maxEndKey, options.fileBytes())));
+                .thenCompose(loaded -> mergeRange(
+                        loaded, startKey, MergeInput.selectEndKey(loaded, startKey, maxEndKey, options.fileBytes())));
     }
 
     private @Nullable SortedRun findLowestRun() {
@@ -115,7 +112,7 @@ final class Merge {
                 .toList();
         boolean keepTombstones = overlapsOlderRun(startKey, endKey);
         return Futures.collectResults(sources.stream()
-                        .map(source -> source.readEntries(index.loader, endKey))
+                        .map(source -> source.readEntries(index.loader, startKey, endKey))
                         .toList())
                 .thenCompose(cursors -> writer.writeSections(
                         () -> {

@@ -11,14 +11,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** A section that a merge step reads. */
 record MergeInput(Section section, SectionFooter footer) {
-    /** Returns a key of at most {@code maxEndKey} below which {@code inputs} hold about {@code targetBytes}. */
-    static byte[] selectEndKey(List<MergeInput> inputs, byte[] maxEndKey, int targetBytes) {
+    static CompletableFuture<MergeInput> load(ExtentLoader loader, Section section) {
+        return loader.loadFooter(section, Priority.BACKGROUND).thenApply(footer -> new MergeInput(section, footer));
+    }
+
+    /** Returns the end, at most {@code maxEndKey}, of a range from {@code startKey} with about {@code targetBytes}. */
+    static byte[] selectEndKey(List<MergeInput> inputs, byte[] startKey, byte[] maxEndKey, int targetBytes) {
         NavigableMap<byte[], Integer> sizesByLastKey = new TreeMap<>(Arrays::compareUnsigned);
         long totalBytes = 0;
         for (MergeInput input : inputs) {
             SectionFooter footer = input.footer;
             int endPage = footer.findEndPage(ByteArrays.min(maxEndKey, input.section.endKey));
-            for (int pageIndex = footer.findPage(input.section.startKey); pageIndex < endPage; pageIndex++) {
+            for (int pageIndex = footer.findPage(ByteArrays.max(startKey, input.section.startKey));
+                    pageIndex < endPage;
+                    pageIndex++) {
                 sizesByLastKey.merge(footer.copyLastKey(pageIndex), footer.getPageSize(pageIndex), Integer::sum);
                 totalBytes += footer.getPageSize(pageIndex);
             }
@@ -34,9 +40,9 @@ record MergeInput(Section section, SectionFooter footer) {
         return maxEndKey;
     }
 
-    /** Returns a cursor, usable on any thread, over the entries below {@code stepEndKey}. */
-    CompletableFuture<EntryCursor> readEntries(ExtentLoader loader, byte[] stepEndKey) {
-        byte[] startKey = section.startKey;
+    /** Returns a cursor, usable on any thread, over the entries in a key range. */
+    CompletableFuture<EntryCursor> readEntries(ExtentLoader loader, byte[] stepStartKey, byte[] stepEndKey) {
+        byte[] startKey = ByteArrays.max(stepStartKey, section.startKey);
         byte[] endKey = ByteArrays.min(stepEndKey, section.endKey);
         return loader.readExtents(section.getPageExtents(footer, startKey, endKey), Priority.BACKGROUND)
                 .thenApply(pages -> new PageListCursor(pages.iterator(), startKey, endKey));

@@ -7,7 +7,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,9 @@ final class MergeScheduler {
     private final List<Merge> merges = new ArrayList<>();
     private final Queue<Merge> readyMerges = new ArrayDeque<>();
     private final Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
+    /** Waits for the running merge steps, or runs. No merge step starts meanwhile. */
+    private @Nullable CompletableFuture<Void> exclusiveTurn;
+
     private int runningStepCount;
     private int mergingRunCount;
 
@@ -49,7 +54,24 @@ final class MergeScheduler {
         return mergingRunCount;
     }
 
+    /** Runs {@code step} while no merge step runs. The merges get a turn after it. Calls must not overlap. */
+    <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> step) {
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        exclusiveTurn = turn;
+        startDueMerges();
+        return turn.thenComposeAsync(ignored -> step.get(), index.store.getEventLoop())
+                .whenCompleteAsync(
+                        (result, error) -> {
+                            exclusiveTurn = null;
+                            startDueMerges();
+                        },
+                        index.store.getEventLoop());
+    }
+
     void startDueMerges() {
+        if (exclusiveTurn != null && runningStepCount == 0) {
+            exclusiveTurn.complete(null);
+        }
         if (writer.isClosed()) {
             return;
         }
@@ -60,7 +82,7 @@ final class MergeScheduler {
                 .mapToInt(List::size)
                 .max()
                 .orElse(0);
-        while (runningStepCount < MAX_CONCURRENT_STEPS && !readyMerges.isEmpty()) {
+        while (exclusiveTurn == null && runningStepCount < MAX_CONCURRENT_STEPS && !readyMerges.isEmpty()) {
             Merge merge = readyMerges.remove();
             runningStepCount++;
             merge.runStep().whenCompleteAsync((ignored, error) -> finishStep(merge, error), index.store.getEventLoop());

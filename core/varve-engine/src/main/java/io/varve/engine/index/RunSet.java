@@ -30,6 +30,7 @@ final class RunSet {
                             stored.getStartKey().toByteArray(),
                             stored.getEndKey().toByteArray());
                     section.consumedSize = stored.getConsumedSize();
+                    section.hasExactStart = stored.getHasExactStart();
                     run.appendSection(section);
                 }
                 getRuns(family).add(run);
@@ -52,6 +53,17 @@ final class RunSet {
         return streamSections(section.family).anyMatch(section::equals);
     }
 
+    /** Replaces {@code section}, unless a discard has removed it, with sections inside its key range. */
+    void replaceSection(Section section, List<Section> replacements) {
+        for (SortedRun run : getRuns(section.family)) {
+            int position = run.sections.indexOf(section);
+            if (position >= 0) {
+                run.sections.remove(position);
+                run.sections.addAll(position, replacements);
+            }
+        }
+    }
+
     IndexManifest toManifest() {
         IndexManifest.Builder manifest = IndexManifest.newBuilder();
         Map<String, Integer> directoryIndexes = new LinkedHashMap<>();
@@ -66,7 +78,8 @@ final class RunSet {
                             .setLayout(section.layout)
                             .setStartKey(UnsafeByteOperations.unsafeWrap(section.startKey))
                             .setEndKey(UnsafeByteOperations.unsafeWrap(section.endKey))
-                            .setConsumedSize(section.consumedSize));
+                            .setConsumedSize(section.consumedSize)
+                            .setHasExactStart(section.hasExactStart));
                 }
                 if (!run.sections.isEmpty()) {
                     manifest.addRuns(storedRun);

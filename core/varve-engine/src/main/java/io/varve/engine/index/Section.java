@@ -25,6 +25,8 @@ final class Section {
     /** The size of the leading pages that a merge has consumed. */
     int consumedSize;
 
+    /** False if the pages may hold entries below {@link #startKey}. */
+    boolean hasExactStart = true;
     /** Saves a hash table lookup for each filter probe. */
     private IndexCache.@Nullable Entry footerEntry;
 

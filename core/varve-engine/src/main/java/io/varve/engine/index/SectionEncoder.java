@@ -3,6 +3,7 @@ package io.varve.engine.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a sorted stream of entries as sections of bounded size. It runs on the background executor. */
@@ -24,9 +25,14 @@ final class SectionEncoder {
 
     static List<EncodedSection> encodeSections(
             Family family, EntryCursor entries, boolean keepTombstones, IndexOptions options) {
+        return encodeSections(family, entries, entry -> keepTombstones || !entry.isTombstone(), options);
+    }
+
+    static List<EncodedSection> encodeSections(
+            Family family, EntryCursor entries, Predicate<IndexEntry> isKept, IndexOptions options) {
         SectionEncoder encoder = new SectionEncoder(family, options);
         while (entries.next()) {
-            if (keepTombstones || !entries.isTombstone()) {
+            if (isKept.test(entries)) {
                 encoder.addEntry(entries);
             }
         }

@@ -62,6 +62,7 @@ final class SortedRun {
         removed.clear();
         if (!sections.isEmpty()) {
             Section first = sections.get(0);
+            first.hasExactStart &= !ByteArrays.isLess(first.startKey, key);
             first.startKey = ByteArrays.max(first.startKey, key);
         }
     }

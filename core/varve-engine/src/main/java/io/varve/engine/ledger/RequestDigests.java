@@ -104,6 +104,7 @@ public final class RequestDigests {
             stream.putByteArray(request.toBuilder()
                     .clearRequestId()
                     .clearLogPosition()
+                    .clearClientTimeMs()
                     .clearInternal()
                     .clearTimeoutMs()
                     .clearJob()

@@ -30,7 +30,7 @@ public final class RequestLedger {
      */
     public static byte[] trimEntries(Decision decision, Duration retention) {
         long horizon = ShardCounter.LEDGER_HORIZON.get(decision.getView());
-        long cutoff = decision.getWallTimeMillis() - retention.toMillis();
+        long cutoff = decision.getWallTime().getMinMillis() - retention.toMillis();
         if (cutoff > horizon) {
             Cursor expired =
                     decision.getView().scan(Family.LEDGER, getFirstKeyBefore(cutoff), getFirstKeyBefore(horizon));

@@ -61,6 +61,21 @@ public final class LogRetention {
                 && (isDuplicate || !BlockRegistry.isRegistered(view, slot.getName()));
     }
 
+    /** Returns whether {@code name} is a log key that precedes {@code position}. */
+    static boolean isBefore(String name, LogPosition position) {
+        return ShardLayout.parseSlot(name)
+                .filter(slot -> slot.epoch().equals(position.epoch())
+                        ? slot.index() < position.slot()
+                        : slot.epoch().number() < position.epoch().number())
+                .isPresent();
+    }
+
+    /** Returns whether {@code directory} is a log directory with a slot that {@code checkpoint} has not passed. */
+    static boolean hasSlotFrom(String directory, LogPosition checkpoint) {
+        String lastName = directory + (ShardLayout.SLOTS_PER_DIRECTORY - 1);
+        return ShardLayout.parseSlot(lastName).isPresent() && !isBefore(lastName, checkpoint);
+    }
+
     /** Returns whether no walk needs {@code slot}, and it does not hold the recorded seal of its epoch. */
     private static boolean isBehindCheckpoint(IndexView view, LogPosition checkpoint, ShardLayout.Slot slot) {
         if (slot.epoch().equals(checkpoint.epoch())) {

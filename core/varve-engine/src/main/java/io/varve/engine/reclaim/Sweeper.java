@@ -27,6 +27,9 @@ public final class Sweeper {
 
         /** Returns the index files that this root, an unsettled swap or a future swap can name. */
         Set<String> getNeededFiles();
+
+        /** Returns a root, written soon, whose index files hold all records so far and all finished rewrites. */
+        CompletableFuture<Root> requestCheckpoint();
     }
 
     private final StoreClient store;
@@ -52,7 +55,7 @@ public final class Sweeper {
     /** Runs the queued sweeps that are due. A sweep that fails stays due. */
     public CompletableFuture<Void> sweepDueDirectories() {
         return stateMachine
-                .decide(SweepSchedule::findDueSweeps)
+                .decide(decision -> SweepSchedule.findDueSweeps(decision, this::mustWaitForCheckpoint))
                 .thenCompose(sweeps -> sweeps.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : Futures.collectResults(
@@ -69,6 +72,28 @@ public final class Sweeper {
         }
         return CompletableFuture.allOf(sweepIndex(), sweepDirectory(ShardLayout.getSlotDirectory(root.checkpoint())))
                 .thenRun(() -> sweptRevision = root.revision());
+    }
+
+    /**
+     * Deletes the index files and the log objects that the current root does not need, apart from those in directories with
+     * a queued first or single sweep.
+     */
+    CompletableFuture<Void> sweepCheckpoint() {
+        String logDirectory = ShardLayout.getSlotDirectory(checkpoints.getRoot().checkpoint());
+        List<String> garbage = new ArrayList<>();
+        return sweepDirectory(logDirectory)
+                .thenCompose(ignored -> store.listPages(shardPrefix + ShardLayout.INDEX_DIRECTORY, page -> {
+                    garbage.addAll(findReplacedFiles(page));
+                    return CompletableFuture.completedFuture(null);
+                }))
+                .thenComposeAsync(
+                        ignored -> deleteNames(garbage),
+                        task -> store.getEventLoop().schedule(interval.toNanos(), task));
+    }
+
+    /** An erasure relies on the first sweep of a log directory to find all of its slots behind the checkpoint. */
+    private boolean mustWaitForCheckpoint(String directory) {
+        return LogRetention.hasSlotFrom(directory, checkpoints.getRoot().checkpoint());
     }
 
     private CompletableFuture<Boolean> runSweep(SweepSchedule.Sweep sweep) {
@@ -107,15 +132,18 @@ public final class Sweeper {
         Set<String> previouslyReplaced = replacedFiles;
         replacedFiles = new HashSet<>();
         return store.listPages(shardPrefix + ShardLayout.INDEX_DIRECTORY, page -> {
-            Set<String> neededFiles = checkpoints.getNeededFiles();
             List<String> garbage = new ArrayList<>();
-            for (String name : getNames(page)) {
-                if (isOwnOrEarlierFile(name) && !neededFiles.contains(name)) {
-                    (previouslyReplaced.contains(name) ? garbage : replacedFiles).add(name);
-                }
-            }
+            findReplacedFiles(page)
+                    .forEach(name -> (previouslyReplaced.contains(name) ? garbage : replacedFiles).add(name));
             return deleteNames(garbage);
         });
+    }
+
+    private List<String> findReplacedFiles(ListPage page) {
+        Set<String> neededFiles = checkpoints.getNeededFiles();
+        return getNames(page).stream()
+                .filter(name -> isOwnOrEarlierFile(name) && !neededFiles.contains(name))
+                .toList();
     }
 
     private boolean isOwnOrEarlierFile(String name) {

@@ -31,6 +31,10 @@ final class Checkpointer implements Sweeper.Checkpoints {
     private Root root;
     private IndexManifest unsettledManifest;
     private long lastCheckpointNanos;
+    /** Completed by the next checkpoint that starts. */
+    private CompletableFuture<Root> nextCheckpoint = new CompletableFuture<>();
+
+    private boolean isRequested;
 
     Checkpointer(Epoch epoch, IndexWriter indexWriter, IndexPressure pressure, Root root, Duration interval) {
         this.pressure = pressure;
@@ -57,13 +61,22 @@ final class Checkpointer implements Sweeper.Checkpoints {
         return files;
     }
 
+    @Override
+    public CompletableFuture<Root> requestCheckpoint() {
+        isRequested = true;
+        return nextCheckpoint;
+    }
+
     /** Writes a checkpoint if one is due. Calls must not overlap. */
     CompletableFuture<Void> checkpointIfDue() {
         long nowNanos = epoch.getEnvironment().nanoTime();
-        if (!isDue(nowNanos - lastCheckpointNanos)) {
+        if (!isRequested && !isDue(nowNanos - lastCheckpointNanos)) {
             return CompletableFuture.completedFuture(null);
         }
         lastCheckpointNanos = nowNanos;
+        CompletableFuture<Root> published = nextCheckpoint;
+        nextCheckpoint = new CompletableFuture<>();
+        isRequested = false;
         LogWriter writer = epoch.getWriter();
         writer.cutSegment();
         LogPosition position = writer.getOpenPosition();
@@ -71,6 +84,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
         return writer.awaitDurable(position.sequence())
                 .thenCompose(ignored -> indexWriter.flushFrozenTable())
                 .thenCompose(ignored -> publishCheckpoint(position))
+                .thenRun(() -> published.complete(root))
                 .exceptionally(error -> {
                     epoch.end("the checkpoint failed: " + Futures.unwrapCause(error));
                     return null;

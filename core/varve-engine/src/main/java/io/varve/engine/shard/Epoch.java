@@ -16,6 +16,7 @@ import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.SharedBarrier;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.Query;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateMachine;
 import io.varve.protocol.runtime.Environment;
@@ -48,6 +49,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final Index index;
     private final LogWriter writer;
     private final ShardClock clock;
+    private final WallClock wallClock;
     private final SharedBarrier leadershipBarrier;
     private final Listener listener;
     private final int stepBytes;
@@ -73,13 +75,14 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.stepBytes = options.index().getStepBytes();
         this.writer = new LogWriter(log, start, options.writePolicy(), this);
         this.clock = new ShardClock(log.store().getEnvironment(), startTimeMillis, writer::getOldestWriteNanos);
+        this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
         this.leadershipBarrier = SharedBarrier.newPipelinedBarrier(log.store(), this::checkRootEpoch);
     }
 
     @Override
     public <T> CompletableFuture<T> decide(Function<Decision, T> decider) {
         return readState(view -> {
-            Decision decision = newDecision(view);
+            Decision decision = newDecision(view, OptionalLong.empty());
             T result = decider.apply(decision);
             applyDecision(decision);
             return awaitDurable(Long.MAX_VALUE).thenApply(ignored -> result);
@@ -99,8 +102,12 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         return read.isDone() && !read.isCompletedExceptionally() ? read.join() : read.thenCompose(Function.identity());
     }
 
-    Decision newDecision(IndexView view) {
-        return new Decision(view, writer, getEnvironment().currentTimeMillis(), clock.getTimeMillis(), stepBytes);
+    Decision newDecision(IndexView view, OptionalLong clientTimeMillis) {
+        return new Decision(view, writer, wallClock.readTime(clientTimeMillis), clock.getTimeMillis(), stepBytes);
+    }
+
+    Query newQuery(IndexView view, OptionalLong clientTimeMillis, byte @Nullable [] resumeKey) {
+        return new Query(view, clock.getTimeMillis(), wallClock.readTime(clientTimeMillis), resumeKey);
     }
 
     void applyDecision(Decision decision) {

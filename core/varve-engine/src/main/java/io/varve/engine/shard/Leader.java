@@ -164,7 +164,7 @@ final class Leader {
 
     private CompletableFuture<Response> decideMutation(IndexView view, LeaderJob job) {
         Request request = job.request;
-        Decision decision = epoch.newDecision(view);
+        Decision decision = epoch.newDecision(view, Requests.findClientTimeMillis(request));
         Response response;
         try {
             response = Operations.decideMutation(decision, request);
@@ -180,7 +180,7 @@ final class Leader {
     }
 
     private CompletableFuture<Response> answerQuery(IndexView view, LeaderJob job) {
-        Query query = new Query(view, epoch.getClock().getTimeMillis(), job.resumeKey);
+        Query query = epoch.newQuery(view, Requests.findClientTimeMillis(job.request), job.resumeKey);
         Response response = Operations.answerQuery(query, job.request);
         if (query.getNextKey() != null) {
             job.resumeKey = query.getNextKey();

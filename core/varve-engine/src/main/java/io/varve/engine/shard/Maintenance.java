@@ -7,6 +7,8 @@ import io.varve.engine.index.IndexWriter;
 import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
+import io.varve.engine.reclaim.Eraser;
+import io.varve.engine.reclaim.ReclaimContext;
 import io.varve.engine.reclaim.Releaser;
 import io.varve.engine.reclaim.Sweeper;
 import io.varve.engine.reclaim.UploadGenerations;
@@ -47,17 +49,19 @@ final class Maintenance {
                 "ledger trim",
                 min(retention.dividedBy(TRIMS_PER_RETENTION), MAX_TRIM_INTERVAL),
                 () -> trimLedger(retention));
-        repeatTask(
-                "transaction timer",
-                TIMER_INTERVAL,
-                new TransactionTimers(epoch, epoch.getClock()::getGraceMillis, retention)::runDueTimers);
+        TransactionTimers timers = new TransactionTimers(epoch, epoch.getClock()::getGraceMillis, retention);
+        repeatTask("transaction timer", TIMER_INTERVAL, timers::runDueTimers);
         repeatTask("upload rotation", TIMER_INTERVAL, uploadGenerations::rotateIfDue);
         tickClock();
         saveClockAfter(ShardClock.TICK_INTERVAL);
-        repeatTask(
-                "release",
-                options.sweepInterval(),
-                new Releaser(epoch.getLog(), epoch, uploadGenerations, indexWriter, options.index())::runRound);
+        ReclaimContext reclaimContext =
+                new ReclaimContext(epoch.getLog(), epoch, uploadGenerations, indexWriter, options.index());
+        Releaser releaser = new Releaser(
+                reclaimContext,
+                new Eraser(reclaimContext, checkpointer, sweeper, timers::getFirstDueMillis, options.sweepInterval()));
+        // Each round of the releaser repeats a failed migration.
+        releaser.migrateShard();
+        repeatTask("release", options.sweepInterval(), releaser::runRound);
         // The first round is early, so that leaders with short epochs still reclaim.
         repeatTask(
                 "queued sweep",

@@ -3,6 +3,7 @@ package io.varve.engine.shard;
 import io.varve.engine.catalog.Blocks;
 import io.varve.engine.catalog.Committer;
 import io.varve.engine.catalog.Databases;
+import io.varve.engine.catalog.ErasureQueue;
 import io.varve.engine.catalog.Expiry;
 import io.varve.engine.catalog.History;
 import io.varve.engine.catalog.Restorer;
@@ -84,6 +85,7 @@ final class Operations {
             case LIST_HISTORY -> History.listHistory(query, request);
             case WATCH -> History.listChanges(query, request);
             case LIST_TAGS -> Tags.listTags(query, request);
+            case GET_ERASURE -> ErasureQueue.getErasure(query, request);
             case ESTIMATE_RELEASE ->
                 Expiry.estimateRelease(query, request, findMinBaseVersion(query.getView(), request));
             case LIST_TABLES -> Tables.listTables(query, request);

@@ -59,7 +59,7 @@ final class ReplicaJob extends RequestJob {
 
     private Answer answerQuery(IndexView view, byte @Nullable [] resumeKey) {
         view.runInTurnOf(this);
-        Query query = new Query(view, 0, resumeKey);
+        Query query = new Query(view, 0, null, resumeKey);
         return new Answer(query, Operations.answerQuery(query, request));
     }
 

@@ -16,7 +16,7 @@ import java.util.List;
 public final class Decision {
     private final IndexView view;
     private final LogWriter writer;
-    private final long wallTimeMillis;
+    private final WallTime wallTime;
     private final long shardTimeMillis;
     private final int stepBytes;
     private final List<ByteString> inlineBlocks = new ArrayList<>();
@@ -24,10 +24,10 @@ public final class Decision {
     private long inlineBytes;
     private int inlineChecksumSum;
 
-    public Decision(IndexView view, LogWriter writer, long wallTimeMillis, long shardTimeMillis, int stepBytes) {
+    public Decision(IndexView view, LogWriter writer, WallTime wallTime, long shardTimeMillis, int stepBytes) {
         this.view = view;
         this.writer = writer;
-        this.wallTimeMillis = wallTimeMillis;
+        this.wallTime = wallTime;
         this.shardTimeMillis = shardTimeMillis;
         this.stepBytes = stepBytes;
     }
@@ -47,8 +47,8 @@ public final class Decision {
         return writer.getOpenPosition().sequence() + 1;
     }
 
-    public long getWallTimeMillis() {
-        return wallTimeMillis;
+    public WallTime getWallTime() {
+        return wallTime;
     }
 
     /** Returns the time of the shard's monotonic clock, which continues from one leader to the next. */

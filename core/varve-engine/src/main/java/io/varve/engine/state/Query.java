@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
 public final class Query {
     private final IndexView view;
     private final long leaderTimeMillis;
+    private final @Nullable WallTime wallTime;
     private final byte @Nullable [] resumeKey;
     private byte @Nullable [] nextKey;
     private long requiredPosition;
     private boolean requiresLatest;
 
     /** {@code resumeKey} is the {@link #getNextKey} of the previous turn of the same request, or null in its first turn. */
-    public Query(IndexView view, long leaderTimeMillis, byte @Nullable [] resumeKey) {
+    public Query(IndexView view, long leaderTimeMillis, @Nullable WallTime wallTime, byte @Nullable [] resumeKey) {
+        this.wallTime = wallTime;
         this.resumeKey = resumeKey;
         this.view = view;
         this.leaderTimeMillis = leaderTimeMillis;
@@ -23,6 +25,11 @@ public final class Query {
     /** Returns the shard clock. Without a leader, it stands at the time of the last segment. */
     public long getShardTimeMillis() {
         return Math.max(leaderTimeMillis, ShardCounter.CLOCK.get(view));
+    }
+
+    /** Returns the leader's time of day, or null without a leader. */
+    public @Nullable WallTime getWallTime() {
+        return wallTime;
     }
 
     /** Returns the state, which on a leader includes records that are not durable yet. */

@@ -16,7 +16,11 @@ public enum ShardCounter {
     /** The lowest generation that the leader still registers. */
     UPLOAD_HORIZON(4),
     /** The shard clock when the upload generation or the upload horizon last advanced. */
-    UPLOAD_ROTATION_TIME(5);
+    UPLOAD_ROTATION_TIME(5),
+    /** The log position from which every release is followed by an erasure. Zero until the earlier ones are queued. */
+    ERASURE_START_POSITION(6),
+    /** The checkpoint of the last pass that repacked all earlier segments. */
+    REPACKED_POSITION(16);
 
     private static final StateFamily<Counter> COUNTERS = new StateFamily<>(Family.SHARD, Counter.parser());
 

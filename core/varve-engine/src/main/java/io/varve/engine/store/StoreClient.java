@@ -32,6 +32,7 @@ public final class StoreClient implements AutoCloseable {
     private final CpuMonitor cpuMonitor;
     private final DeletePacer deletePacer;
     private final WriteFailures writeFailures;
+    private final StoreClock storeClock;
     private final @Nullable StoreClient parent;
     private volatile boolean isClosed;
 
@@ -55,6 +56,7 @@ public final class StoreClient implements AutoCloseable {
         this.cpuMonitor = parent == null ? new CpuMonitor(environment) : parent.cpuMonitor;
         this.deletePacer = parent == null ? new DeletePacer(environment.nanoTime()) : parent.deletePacer;
         this.writeFailures = parent == null ? new WriteFailures() : parent.writeFailures;
+        this.storeClock = parent == null ? new StoreClock() : parent.storeClock;
         this.parent = parent;
     }
 
@@ -210,6 +212,10 @@ public final class StoreClient implements AutoCloseable {
 
     public CpuMonitor getCpuMonitor() {
         return cpuMonitor;
+    }
+
+    public StoreClock getStoreClock() {
+        return storeClock;
     }
 
     public boolean isClosed() {

@@ -138,6 +138,12 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
             }
             recordLatency(startNanos);
             if (reply instanceof WriteResult.Applied applied) {
+                applied.storeTimeMillis()
+                        .ifPresent(timeMillis -> client.getStoreClock()
+                                .recordSample(
+                                        timeMillis,
+                                        startNanos,
+                                        client.getEnvironment().nanoTime()));
                 completeOperation(Optional.of(applied.token()));
             } else {
                 readWinner();

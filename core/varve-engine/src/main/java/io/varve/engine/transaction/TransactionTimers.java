@@ -54,6 +54,11 @@ public final class TransactionTimers {
         });
     }
 
+    /** Returns a shard time before which every timer has run durably. */
+    public long getFirstDueMillis() {
+        return firstDueMillis;
+    }
+
     private final class Step {
         private final Decision decision;
         private final IndexView view;

@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the index with a TreeMap while flushes, merges, deletions, failovers and store faults overlap its reads. */
 class IndexModelTest {
@@ -41,6 +42,15 @@ class IndexModelTest {
     @MethodSource("getSeeds")
     void matchesModel(long seed) {
         new Simulation(seed).runOperations();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void matchesModelDuringPurges(long seed) {
+        Simulation simulation = new Simulation(seed);
+        simulation.isPurging = true;
+        simulation.runOperations();
+        assertThat(simulation.purgeCount).isPositive();
     }
 
     @Test
@@ -69,6 +79,9 @@ class IndexModelTest {
         private final List<CompletableFuture<?>> reads = new ArrayList<>();
         private final Set<String> deletedFiles = new HashSet<>();
         private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
+        private CompletableFuture<Void> purge = CompletableFuture.completedFuture(null);
+        private boolean isPurging;
+        private int purgeCount;
         private byte[] ledgerEndKey = MAX_KEY;
 
         Simulation(long seed) {
@@ -81,6 +94,12 @@ class IndexModelTest {
 
         Trace runOperations() {
             for (int step = 0; step < 3000; step++) {
+                if (isPurging && purge.isDone()) {
+                    purge.join();
+                    purge = fixture.writer
+                            .purgeRanges(List.of(drawFamily()), List.of(new KeyRange(drawKey(step), MAX_KEY)))
+                            .thenRun(() -> purgeCount++);
+                }
                 int choice = random.nextInt(1000);
                 if (choice < 600) {
                     writeBatch(step);
@@ -209,6 +228,7 @@ class IndexModelTest {
 
         private void failOver() {
             fixture.failOver();
+            purge = CompletableFuture.completedFuture(null);
             flush = CompletableFuture.completedFuture(null);
             fixture.index.applyRecords(ByteString.copyFrom(unflushedRecords));
             fixture.writer.discardFrom(Family.LEDGER, ledgerEndKey);

@@ -13,6 +13,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
@@ -34,6 +35,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -53,12 +55,17 @@ final class ShardFixture {
     private int nodeCount;
 
     ShardFixture(long seed, EngineOptions options) {
+        this(seed, options, Map.of());
+    }
+
+    ShardFixture(long seed, EngineOptions options, Map<String, byte[]> initialObjects) {
         this.environment = new VirtualEnvironment(seed);
         this.options = options;
         testbed = Testbed.create(
                 environment,
                 request -> TimeUnit.MILLISECONDS.toNanos(environment.getRandom().nextInt(10, 60)));
         store = testbed.store().getObjects();
+        initialObjects.forEach(this::replaceObject);
         this.format = environment
                 .await(ClusterIdentity.readOrCreate(store, environment, 1))
                 .format();
@@ -73,7 +80,11 @@ final class ShardFixture {
     }
 
     TestNode startNode(MemoryPool memoryPool) {
-        return new TestNode("node-" + nodeCount++, memoryPool);
+        return new TestNode("node-" + nodeCount++, memoryPool, environment);
+    }
+
+    TestNode startNode(Environment nodeEnvironment) {
+        return new TestNode("node-" + nodeCount++, new MemoryPool(Long.MAX_VALUE), nodeEnvironment);
     }
 
     TestNode startLeader() {
@@ -133,9 +144,10 @@ final class ShardFixture {
         final Shard shard;
         TestNode standby;
 
-        private final StoreClient client = new StoreClient(connection, format, environment);
+        private final StoreClient client;
 
-        private TestNode(String id, MemoryPool memoryPool) {
+        private TestNode(String id, MemoryPool memoryPool, Environment nodeEnvironment) {
+            client = new StoreClient(connection, format, nodeEnvironment);
             shard = new Shard(
                     new ShardContext(
                             client, new IndexCache(indexCacheBytes, environment), options, id, id + ":1", memoryPool),
@@ -182,8 +194,12 @@ final class ShardFixture {
         }
 
         List<String> readTable(long version) {
-            return listBlocks(version, this::readFromStore).stream()
-                    .map(block -> readBlock(version, block))
+            return readTable(DATABASE, version);
+        }
+
+        List<String> readTable(String database, long version) {
+            return listBlocks(version, request -> readFromStore(request.setDatabase(database))).stream()
+                    .map(block -> readBlock(database, version, block))
                     .toList();
         }
 
@@ -208,10 +224,11 @@ final class ShardFixture {
             return blocks;
         }
 
-        private String readBlock(long version, BlockDescriptor block) {
+        private String readBlock(String database, long version, BlockDescriptor block) {
             ReadBlock.Builder read =
                     ReadBlock.newBuilder().setTable(TABLE).setVersion(version).setBlockId(block.getId());
-            BlockLocation location = readFromStore(newRequest().setReadBlock(read))
+            BlockLocation location = readFromStore(
+                            newRequest().setDatabase(database).setReadBlock(read))
                     .getLocatedBlock()
                     .getLocation();
             ByteString data = environment.await(new BlockStore(client).readBlock(0, location));

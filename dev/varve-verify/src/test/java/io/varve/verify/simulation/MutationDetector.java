@@ -10,8 +10,12 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the scenario tests and the simulation inside the class loader of one {@link RuleMutation}. */
 public final class MutationDetector {
-    private static final List<Class<? extends ScenarioTestBase>> SCENARIO_CLASSES =
-            List.of(PublicFailureTest.class, RuleScenarioTest.class, MultiKeySlotTest.class, JobOutcomeTest.class);
+    private static final List<Class<? extends ScenarioTestBase>> SCENARIO_CLASSES = List.of(
+            PublicFailureTest.class,
+            RuleScenarioTest.class,
+            MultiKeySlotTest.class,
+            JobOutcomeTest.class,
+            RetentionScenarioTest.class);
 
     private MutationDetector() {}
 

@@ -17,7 +17,6 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
-import io.varve.storage.ByteRange;
 import io.varve.testkit.MessageFault;
 import io.varve.testkit.SimulatedProcess;
 import java.io.ByteArrayOutputStream;
@@ -77,18 +76,6 @@ final class RegressionTest extends ScenarioTestBase {
 
         assertThat(cluster.getNodes()).allMatch(SimulatedProcess::isAlive);
         assertThat(readTable()).containsExactly("a");
-    }
-
-    private boolean containsText(String key, String text) {
-        return cluster.getStore()
-                .getObjects()
-                .get(key, ByteRange.all())
-                .join()
-                .filter(object -> StandardCharsets.ISO_8859_1
-                        .decode(object.bytes())
-                        .toString()
-                        .contains(text))
-                .isPresent();
     }
 
     @Test

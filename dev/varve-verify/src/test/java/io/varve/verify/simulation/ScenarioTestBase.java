@@ -18,6 +18,7 @@ import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
+import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
 import io.varve.testkit.FaultRules;
 import io.varve.testkit.Message;
@@ -228,5 +229,17 @@ abstract class ScenarioTestBase {
         } catch (CompletionException e) {
             throw (RuntimeException) Futures.unwrapCause(e);
         }
+    }
+
+    boolean containsText(String key, String text) {
+        return cluster.getStore()
+                .getObjects()
+                .get(key, ByteRange.all())
+                .join()
+                .filter(object -> StandardCharsets.ISO_8859_1
+                        .decode(object.bytes())
+                        .toString()
+                        .contains(text))
+                .isPresent();
     }
 }

@@ -1,0 +1,44 @@
+package io.varve.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.protocol.v1.EstimateRelease;
+import io.varve.protocol.v1.ExpireVersions;
+import java.time.Duration;
+
+/** Selects the versions that {@link Database#expireVersions(ExpiryRule)} removes. The leader evaluates it once. */
+public final class ExpiryRule {
+    private final ExpireVersions message;
+
+    private ExpiryRule(ExpireVersions.Builder message) {
+        this.message = message.build();
+    }
+
+    /** Selects the versions below {@code version}. */
+    public static ExpiryRule beforeVersion(long version) {
+        return new ExpiryRule(ExpireVersions.newBuilder().setBeforeVersion(Database.checkVersion(version)));
+    }
+
+    /** Selects all but the newest {@code versionCount} versions. */
+    public static ExpiryRule keepVersions(long versionCount) {
+        checkArgument(versionCount >= 1, "The number of versions to keep is %s; expected at least 1", versionCount);
+        return new ExpiryRule(ExpireVersions.newBuilder().setKeptVersionCount(versionCount));
+    }
+
+    /**
+     * Selects the versions that were replaced at least {@code age} ago by the clocks of the client, the leader and the
+     * store. The expiry is refused with {@code CLOCK_SKEW} if two of them differ by more than five minutes.
+     */
+    public static ExpiryRule olderThan(Duration age) {
+        checkArgument(!age.isNegative(), "Age %s is negative", age);
+        return new ExpiryRule(ExpireVersions.newBuilder().setMinAgeMs(age.toMillis()));
+    }
+
+    ExpireVersions toMessage() {
+        return message;
+    }
+
+    EstimateRelease.Builder toEstimate() {
+        return EstimateRelease.newBuilder().setExpiry(message);
+    }
+}

@@ -1,0 +1,95 @@
+package io.varve.engine.catalog;
+
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.ErasureEntry;
+import io.varve.engine.format.ReleaseEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.Query;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.ErasureStatus;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The durable queue of finished releases whose deleted entries and blocks the store may still hold. */
+public final class ErasureQueue {
+    private static final StateFamily<ErasureEntry> ERASURES = new StateFamily<>(Family.ERASURES, ErasureEntry.parser());
+
+    /** {@code firstPosition} is the log position of the first expiry, drop or tag deletion that the release covered. */
+    public record Item(String database, long firstPosition, ErasureEntry entry) {
+        public void replaceEntry(WriteBatch batch, ErasureEntry.Builder replacement) {
+            ERASURES.put(batch, encodeKey(database, firstPosition), replacement.build());
+        }
+
+        public void deleteEntry(WriteBatch batch) {
+            batch.delete(Family.ERASURES, encodeKey(database, firstPosition));
+        }
+    }
+
+    private ErasureQueue() {}
+
+    public static Response getErasure(Query query, Request request) {
+        query.requireWholeLog();
+        IndexView view = query.getView();
+        DatabaseEntry database = Databases.findEntry(view, request.getDatabase());
+        if (database == null) {
+            throw new FailureException(
+                    FailureCode.DATABASE_NOT_FOUND, "Database '" + request.getDatabase() + "' has never existed");
+        }
+        ErasureStatus.Builder status = ErasureStatus.newBuilder().setLogPosition(database.getLogPosition());
+        byte[] databaseKey = Keys.encode(request.getDatabase());
+        Cursor erasures = view.scan(Family.ERASURES, databaseKey, Keys.getPrefixEnd(databaseKey));
+        ReleaseEntry release = ReleaseQueue.RELEASES.get(view, databaseKey);
+        if (!ErasureMigration.isComplete(view)) {
+            status.setPendingPosition(0);
+        } else if (erasures.next()) {
+            status.setPendingPosition(decodeItem(erasures).firstPosition());
+        } else if (release != null) {
+            status.setPendingPosition(release.getFirstPosition());
+        }
+        return Response.newBuilder().setErasure(status).build();
+    }
+
+    /** Returns up to {@code maxCount} items in key order, from the first or from the one after {@code previous}. */
+    public static List<Item> listItems(IndexView view, @Nullable Item previous, int maxCount) {
+        byte[] startKey =
+                previous == null ? Keys.encode("") : encodeKey(previous.database(), previous.firstPosition() + 1);
+        Cursor cursor = view.scan(Family.ERASURES, startKey, Keys.getNamesEnd());
+        List<Item> items = new ArrayList<>();
+        while (items.size() < maxCount && cursor.next()) {
+            items.add(decodeItem(cursor));
+        }
+        return items;
+    }
+
+    static void addErasure(Decision decision, String database, long firstPosition) {
+        ERASURES.put(
+                decision.getBatch(),
+                encodeKey(database, firstPosition),
+                ErasureEntry.newBuilder()
+                        .setReleaseTimeMs(decision.getShardTimeMillis())
+                        .build());
+    }
+
+    private static Item decodeItem(Cursor cursor) {
+        byte[] key = cursor.getKey();
+        return new Item(
+                Keys.decodeName(key, 0),
+                ByteBuffer.wrap(key).getLong(key.length - Long.BYTES),
+                ERASURES.parseValue(cursor.getValue()));
+    }
+
+    private static byte[] encodeKey(String database, long firstPosition) {
+        return Keys.append(Keys.encode(database), firstPosition);
+    }
+}

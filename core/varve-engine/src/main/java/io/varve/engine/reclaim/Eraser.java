@@ -1,0 +1,180 @@
+package io.varve.engine.reclaim;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.block.SweepSchedule;
+import io.varve.engine.catalog.ErasureQueue;
+import io.varve.engine.format.ErasureEntry;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.KeyRange;
+import io.varve.engine.log.LogPosition;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.ShardCounter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes every copy of released entries and blocks from the store, and then ends their erasures (R16). One purge serves all
+ * queued databases. A new leader repeats an unfinished purge, but finds its finished steps done. Confined to the event loop.
+ */
+public final class Eraser {
+    /** The families whose values hold block metadata, table metadata or messages. Their keys start with the database. */
+    private static final ImmutableList<Family> PURGED_FAMILIES = ImmutableList.of(
+            Family.BLOCKS,
+            Family.REMOVED_BLOCKS,
+            Family.TABLE_DEFINITIONS,
+            Family.TABLE_METADATA,
+            Family.MANIFESTS,
+            Family.JOURNALS);
+    /** Bounds the cost of frequent expiries. */
+    private static final int SWEEP_INTERVALS_BETWEEN_PURGES = 4;
+    /** Segments are repacked from this count on even without an erasure, which bounds the work of the next one. */
+    private static final int MAX_SEGMENT_BACKLOG = 50_000;
+    /** A longer pass continues in the next round, so that it does not hold up releases. */
+    private static final int MAX_REPACK_STEPS = 500;
+
+    /** The erasures that wait for {@code repacker} to finish the segments before {@code checkpoint}. */
+    private record Batch(List<ErasureQueue.Item> items, LogPosition checkpoint, Repacker repacker) {}
+
+    private record ShardProgress(long timeMillis, long segmentBacklog) {}
+
+    private final ReclaimContext context;
+    private final Sweeper.Checkpoints checkpoints;
+    private final Sweeper sweeper;
+    private final LongSupplier journalCleanupMillis;
+    private final long purgeIntervalMillis;
+    private long nextPurgeMillis;
+    private @Nullable Batch unfinishedBatch;
+
+    /** {@code journalCleanupMillis} returns a shard time before which all closed transactions have lost their journals. */
+    public Eraser(
+            ReclaimContext context,
+            Sweeper.Checkpoints checkpoints,
+            Sweeper sweeper,
+            LongSupplier journalCleanupMillis,
+            Duration sweepInterval) {
+        this.context = context;
+        this.checkpoints = checkpoints;
+        this.sweeper = sweeper;
+        this.journalCleanupMillis = journalCleanupMillis;
+        this.purgeIntervalMillis = SWEEP_INTERVALS_BETWEEN_PURGES * sweepInterval.toMillis();
+    }
+
+    /** Advances each queued erasure. {@code isRepacked} tells whether no registered object holds a released block. */
+    CompletableFuture<Void> runRound(boolean isRepacked) {
+        List<ErasureQueue.Item> items = new ArrayList<>();
+        return context.repeatSteps(() -> context.stateMachine()
+                        .decide(decision -> advanceItems(decision, Iterables.getLast(items, null)))
+                        .thenApply(items::addAll))
+                .thenCompose(ignored -> context.stateMachine()
+                        .decide(decision -> new ShardProgress(
+                                decision.getShardTimeMillis(),
+                                decision.getLogPosition() - ShardCounter.REPACKED_POSITION.get(decision.getView()))))
+                .thenCompose(progress -> {
+                    if (unfinishedBatch != null) {
+                        return continueBatch(unfinishedBatch, isRepacked);
+                    }
+                    items.removeIf(item -> item.entry().hasUploadGeneration()
+                            || item.entry().getReleaseTimeMs() >= journalCleanupMillis.getAsLong());
+                    if (progress.timeMillis() < nextPurgeMillis
+                            || (items.isEmpty() && progress.segmentBacklog() < MAX_SEGMENT_BACKLOG)) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    nextPurgeMillis = progress.timeMillis() + purgeIntervalMillis;
+                    return checkpoints
+                            .requestCheckpoint()
+                            .thenCompose(root -> continueBatch(createBatch(items, root.checkpoint()), isRepacked));
+                });
+    }
+
+    /** Returns the next page of the queue, and advances its purged items through the sweeps. */
+    private List<ErasureQueue.Item> advanceItems(Decision decision, ErasureQueue.@Nullable Item previous) {
+        IndexView view = decision.getView();
+        List<ErasureQueue.Item> items = ErasureQueue.listItems(view, previous, context.getStepEntryCount());
+        for (ErasureQueue.Item item : items) {
+            ErasureEntry entry = item.entry();
+            if (entry.hasSweepTimeMs()) {
+                if (SweepSchedule.isSweptUntil(decision, entry.getSweepTimeMs())) {
+                    item.deleteEntry(decision.getBatch());
+                }
+            } else if (entry.hasUploadGeneration()
+                    && entry.getUploadGeneration() < ShardCounter.UPLOAD_HORIZON.get(view)) {
+                item.replaceEntry(
+                        decision.getBatch(),
+                        entry.toBuilder().setSweepTimeMs(SweepSchedule.getSingleSweepMillis(decision)));
+            }
+        }
+        return items;
+    }
+
+    /** A segment that is kept for its blocks also keeps its records, and the index does not tell whose those are. */
+    private Batch createBatch(List<ErasureQueue.Item> items, LogPosition checkpoint) {
+        return new Batch(
+                items,
+                checkpoint,
+                new Repacker(
+                        context,
+                        BlockRegistry::findSegments,
+                        segment -> LogRetention.isBefore(segment.name(), checkpoint)));
+    }
+
+    /** After a failure, the next batch starts from the first remaining segment. */
+    private CompletableFuture<Void> continueBatch(Batch batch, boolean isRepacked) {
+        unfinishedBatch = null;
+        return batch.repacker().runSteps(MAX_REPACK_STEPS).thenCompose(hasEnded -> {
+            if (!hasEnded) {
+                unfinishedBatch = batch;
+                return CompletableFuture.completedFuture(null);
+            }
+            return context.stateMachine()
+                    .decide(decision -> {
+                        ShardCounter.REPACKED_POSITION.set(
+                                decision.getBatch(), batch.checkpoint().sequence());
+                        return batch.items();
+                    })
+                    .thenCompose(items ->
+                            purgeDatabases(items, isRepacked && batch.repacker().isComplete()));
+        });
+    }
+
+    private CompletableFuture<Void> purgeDatabases(List<ErasureQueue.Item> items, boolean isRepacked) {
+        if (items.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<KeyRange> ranges = items.stream()
+                .map(ErasureQueue.Item::database)
+                .distinct()
+                .map(Keys::encode)
+                .map(key -> new KeyRange(key, Keys.getPrefixEnd(key)))
+                .toList();
+        return context.indexWriter()
+                .purgeRanges(PURGED_FAMILIES, ranges)
+                .thenCompose(ignored -> checkpoints.requestCheckpoint())
+                .thenCompose(ignored -> sweeper.sweepCheckpoint())
+                .thenCompose(ignored -> isRepacked ? recordPurge(items) : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Void> recordPurge(List<ErasureQueue.Item> items) {
+        Iterator<List<ErasureQueue.Item>> pages =
+                Lists.partition(items, context.getStepEntryCount()).iterator();
+        return context.repeatSteps(() -> {
+            List<ErasureQueue.Item> page = pages.next();
+            return context.stateMachine().decide(decision -> {
+                // A refused or re-sent commit can have uploaded a further copy of a block.
+                long generation = context.uploadGenerations().acquireGeneration(decision.getView());
+                page.forEach(item -> item.replaceEntry(
+                        decision.getBatch(), item.entry().toBuilder().setUploadGeneration(generation)));
+                return pages.hasNext();
+            });
+        });
+    }
+}

@@ -1,0 +1,24 @@
+package io.varve.engine.state;
+
+/**
+ * The time of day according to several clocks, of which one may be wrong (R15).
+ *
+ * @param millis the best estimate
+ * @param isConfirmed whether two independent clocks agree on {@code millis}
+ * @param nodeMillis the clock of this process
+ * @param referenceMillis the store's clock or, if it has none, an earlier time advanced by the monotonic clock
+ */
+public record WallTime(long millis, boolean isConfirmed, long nodeMillis, long referenceMillis) {
+    /** Clocks that differ by at most this much agree. */
+    public static final long TOLERANCE_MILLIS = 1000;
+
+    /** Returns a lower bound of the true time, which a deletion by age must use. */
+    public long getMinMillis() {
+        return Math.min(nodeMillis, referenceMillis);
+    }
+
+    /** Returns an upper bound of the true time. */
+    public long getMaxMillis() {
+        return Math.max(nodeMillis, referenceMillis);
+    }
+}
