@@ -34,8 +34,8 @@ class SizeAndAgeTest {
 
     @Test
     void idleDatabasesCostNoStoreRequests() {
-        // What remains is the shard's own maintenance, about one request a minute. One more checkpoint adds up to 7.
-        assertThat(countIdleRequests(120_000)).isLessThanOrEqualTo(countIdleRequests(1) + 7);
+        // What remains is the shard's own sweeping, below one request a minute.
+        assertThat(countIdleRequests(120_000)).isLessThan(90);
     }
 
     @Test
@@ -186,7 +186,15 @@ class SizeAndAgeTest {
         int startCount = leader.connection.getRequestCount();
         fixture.environment.runFor(Duration.ofMinutes(90));
         assertThat(leader.shard.getStatus().isLeader()).isTrue();
-        return leader.connection.getRequestCount() - startCount;
+        int endCount = leader.connection.getRequestCount();
+        // Once the sweeps wait for their listings, nothing reads or writes.
+        leader.connection.holdRequests("list .*");
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        long accessCount = leader.connection.usage.readCount + leader.connection.usage.writeCount;
+        fixture.environment.runFor(Duration.ofMinutes(90));
+        assertThat(leader.connection.usage.readCount + leader.connection.usage.writeCount)
+                .isEqualTo(accessCount);
+        return endCount - startCount;
     }
 
     private static void executeMutations(

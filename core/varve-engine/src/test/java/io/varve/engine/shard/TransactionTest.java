@@ -125,7 +125,7 @@ class TransactionTest {
 
         List<String> oldSegments = fixture.listKeys("log/");
         CompletableFuture<Response> large = leader.shard.executeAsLeader(commit);
-        environment.runFor(Duration.ofMillis(250));
+        environment.runUntil(() -> !oldSegments.containsAll(fixture.listKeys("log/")), Duration.ofMillis(250));
         assertThat(fixture.listKeys("log/"))
                 .as("The first steps are written")
                 .anyMatch(key -> !oldSegments.contains(key));
