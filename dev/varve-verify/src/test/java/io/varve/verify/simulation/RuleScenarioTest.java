@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
+import io.varve.client.Job;
 import io.varve.client.Snapshot;
 import io.varve.client.Transaction;
 import io.varve.client.UncertainOutcomeException;
@@ -273,5 +274,26 @@ final class RuleScenarioTest extends ScenarioTestBase {
         assertThat(readTable()).isEmpty();
         await(newCommit(database, "a").idempotencyKey("job").commitAsync());
         assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void delayedCopyOfRetryableConflictCommitsJobOnce() {
+        Job job = database.newJob(null, null);
+        job.setArguments(List.of("append"));
+        job.enableConflictRetries();
+        Cancellable fault =
+                messageFaults.addRule(MessageFault.DELAY, () -> Duration.ofSeconds(10), this::isCommitFromWorker);
+        CompletableFuture<CommitResult> first =
+                newCommit(job.getDatabase(), "first").expectVersion(1).commitAsync();
+        runSeconds(1);
+        fault.cancel();
+        assertThatThrownBy(() -> await(first)).isInstanceOf(VersionConflictException.class);
+        assertThat(job.mayHaveEffect()).isTrue();
+
+        await(newCommit(database, "other").commitAsync());
+        runSeconds(10);
+        assertThat(await(newCommit(job.getDatabase(), "second").commitAsync()).replayed())
+                .isTrue();
+        assertThat(readTable()).containsExactly("other", "first");
     }
 }
