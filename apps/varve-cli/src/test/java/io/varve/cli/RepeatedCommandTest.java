@@ -104,6 +104,18 @@ class RepeatedCommandTest extends TableCommandTestBase {
     }
 
     @Test
+    void replayedCreationSaysThatDatabaseWasDropped() {
+        String id = "--request-id=" + RequestId.generate();
+        runJson("db", "create", "dropped", id).assertExitCode(0);
+        runJson("db", "drop", "dropped", "--yes").assertExitCode(0);
+        assertThat(runJson("db", "create", "dropped", id)
+                        .parseJson(0)
+                        .path("undone")
+                        .booleanValue())
+                .isTrue();
+    }
+
+    @Test
     void failedRunOfCommittedJobReportsItsVersion() throws IOException {
         importText("t", "rows.csv", "id\n1\n", "--idempotency-key=job").assertExitCode(0);
         assertThat(runJson("import", database, "t", directory.resolve("missing.csv"), "--idempotency-key=job")

@@ -12,7 +12,7 @@ import io.varve.protocol.v1.TableDelta;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out whether the latest version still has the changes of an earlier commit or restore. */
+/** Finds out whether the latest version still has the changes of an earlier mutation that made a version. */
 public final class UndoneCommits {
     private UndoneCommits() {}
 
@@ -53,7 +53,7 @@ public final class UndoneCommits {
     private static @Nullable List<String> findChangedTables(IndexView view, Request request, CommitReceipt receipt) {
         // Block ids start at 1, and only the receipt of a commit that made a version has one.
         boolean isCommit = receipt.getFirstBlockId() > 0;
-        if (request.hasRestore() || (request.hasCommit() && isCommit)) {
+        if (request.hasRestore() || request.hasCreateDatabase() || (request.hasCommit() && isCommit)) {
             return request.getCommit().getChangesList().stream()
                     .filter(change -> !change.getDrop())
                     .map(TableChange::getTable)

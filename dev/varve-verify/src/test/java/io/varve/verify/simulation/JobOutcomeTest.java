@@ -46,6 +46,8 @@ class JobOutcomeTest extends ScenarioTestBase {
                             .commitAsync();
             Cancellable fault = dropMessages(this::isCommitResponseToWorker);
             RequestIdentity first = awaitUncertain(commit.get());
+            fault.cancel();
+            fault = dropMessages(this::isCommitFromWorker);
             RequestIdentity second = awaitUncertain(commit.get());
             fault.cancel();
             long version = await(database.getSnapshotAsync()).getVersion();
