@@ -3,10 +3,8 @@ package io.varve.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.protocol.RequestId;
-import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DeleteTag;
-import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.GetTransaction;
@@ -15,7 +13,6 @@ import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -357,28 +354,8 @@ public final class Database {
                         decoder);
     }
 
-    /** Returns the state of this handle's job, or a new one for the identity in {@code options}. */
-    JobState selectJobState(TransactionOptions options) {
-        return job == null
-                ? new JobState(
-                        Objects.toString(options.idempotencyKey(), ""),
-                        () -> Objects.toString(options.requestId(), ""),
-                        options.requestId() != null)
-                : newJob(options.idempotencyKey(), options.requestId()).getUnappliedState();
-    }
-
-    Call<CommitResult> startCreate(String requestId) {
-        return startMutation(
-                Request.newBuilder().setRequestId(requestId).setCreateDatabase(CreateDatabase.getDefaultInstance()),
-                CommitResult::fromResponse);
-    }
-
-    Call<CommitResult> startDrop(String requestId, boolean isForced) {
-        return startMutation(
-                Request.newBuilder()
-                        .setRequestId(requestId)
-                        .setDropDatabase(DropDatabase.newBuilder().setForce(isForced)),
-                CommitResult::fromResponse);
+    boolean hasJob() {
+        return job != null;
     }
 
     Dispatcher getDispatcher() {

@@ -113,12 +113,12 @@ public final class Job {
 
     /** Creates the job's database. See {@link VarveClient#createDatabase}. */
     public CommitResult createDatabase() {
-        return database.startCreate("").awaitResult();
+        return VarveClient.startCreate(database, "").awaitResult();
     }
 
     /** Drops the job's database. See {@link VarveClient#dropDatabase} and {@link VarveClient#forceDropDatabase}. */
     public CommitResult dropDatabase(boolean isForced) {
-        return database.startDrop("", isForced).awaitResult();
+        return VarveClient.startDrop(database, "", isForced).awaitResult();
     }
 
     /**

@@ -10,6 +10,7 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,12 @@ final class TransactionOpener {
 
     TransactionOpener(Database database, TransactionOptions options) {
         this.database = database;
-        this.job = database.selectJobState(options);
+        this.job = database.hasJob()
+                ? database.newJob(options.idempotencyKey(), options.requestId()).getUnappliedState()
+                : new JobState(
+                        Objects.toString(options.idempotencyKey(), ""),
+                        () -> Objects.toString(options.requestId(), ""),
+                        options.requestId() != null);
         this.lease = options.lease();
     }
 

@@ -14,7 +14,10 @@ import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.ListDatabases;
+import io.varve.protocol.v1.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,55 +68,55 @@ public final class VarveClient implements AutoCloseable {
 
     /** Creates an empty database, or throws {@link RejectedException} with the code {@code DATABASE_EXISTS}. */
     public CommitResult createDatabase(String name) {
-        return getDatabase(name).startCreate("").awaitResult();
+        return startCreate(getDatabase(name), "").awaitResult();
     }
 
     /** Creates a database under a request id that the caller saved. */
     public CommitResult createDatabase(String name, RequestId requestId) {
-        return getDatabase(name).startCreate(requestId.toString()).awaitResult();
+        return startCreate(getDatabase(name), requestId.toString()).awaitResult();
     }
 
     public CompletableFuture<CommitResult> createDatabaseAsync(String name) {
-        return getDatabase(name).startCreate("").toFuture();
+        return startCreate(getDatabase(name), "").toFuture();
     }
 
     public CompletableFuture<CommitResult> createDatabaseAsync(String name, RequestId requestId) {
-        return getDatabase(name).startCreate(requestId.toString()).toFuture();
+        return startCreate(getDatabase(name), requestId.toString()).toFuture();
     }
 
     /** Removes a database and all of its versions. Its idempotency keys stay in use. */
     public CommitResult dropDatabase(String name) {
-        return getDatabase(name).startDrop("", false).awaitResult();
+        return startDrop(getDatabase(name), "", false).awaitResult();
     }
 
     /** Drops a database under a request id that the caller saved. */
     public CommitResult dropDatabase(String name, RequestId requestId) {
-        return getDatabase(name).startDrop(requestId.toString(), false).awaitResult();
+        return startDrop(getDatabase(name), requestId.toString(), false).awaitResult();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name) {
-        return getDatabase(name).startDrop("", false).toFuture();
+        return startDrop(getDatabase(name), "", false).toFuture();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name, RequestId requestId) {
-        return getDatabase(name).startDrop(requestId.toString(), false).toFuture();
+        return startDrop(getDatabase(name), requestId.toString(), false).toFuture();
     }
 
     /** Like {@link #dropDatabase}, but deletes tags and aborts open transactions, which otherwise refuse the drop. */
     public CommitResult forceDropDatabase(String name) {
-        return getDatabase(name).startDrop("", true).awaitResult();
+        return startDrop(getDatabase(name), "", true).awaitResult();
     }
 
     public CommitResult forceDropDatabase(String name, RequestId requestId) {
-        return getDatabase(name).startDrop(requestId.toString(), true).awaitResult();
+        return startDrop(getDatabase(name), requestId.toString(), true).awaitResult();
     }
 
     public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name) {
-        return getDatabase(name).startDrop("", true).toFuture();
+        return startDrop(getDatabase(name), "", true).toFuture();
     }
 
     public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name, RequestId requestId) {
-        return getDatabase(name).startDrop(requestId.toString(), true).toFuture();
+        return startDrop(getDatabase(name), requestId.toString(), true).toFuture();
     }
 
     /** Returns all databases in name order. The result is not an atomic snapshot. */
@@ -147,6 +150,20 @@ public final class VarveClient implements AutoCloseable {
     public void close() {
         dispatcher.getPoller().close();
         closeActions.forEach(Runnable::run);
+    }
+
+    static Call<CommitResult> startCreate(Database database, String requestId) {
+        return database.startMutation(
+                Request.newBuilder().setRequestId(requestId).setCreateDatabase(CreateDatabase.getDefaultInstance()),
+                CommitResult::fromResponse);
+    }
+
+    static Call<CommitResult> startDrop(Database database, String requestId, boolean isForced) {
+        return database.startMutation(
+                Request.newBuilder()
+                        .setRequestId(requestId)
+                        .setDropDatabase(DropDatabase.newBuilder().setForce(isForced)),
+                CommitResult::fromResponse);
     }
 
     private Call<ClusterStatus> startGetStatus() {

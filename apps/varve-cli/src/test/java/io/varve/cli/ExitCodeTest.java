@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.varve.cli.command.ExitCodes;
+import io.varve.cli.command.Invocation;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.Transport;
@@ -16,6 +17,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.rpc.RpcServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -67,6 +69,19 @@ class ExitCodeTest extends TableCommandTestBase {
     @Test
     void exitCodesOfDeleteAreTrue() throws IOException {
         checkCommand("delete DB t --where=id=1", Identity.REQUEST_ID, List.of(Fault.LOST_REPLY));
+    }
+
+    @Test
+    void closedStdoutDoesNotHideChangeOfGrantsFile() throws IOException {
+        OutputStream closed = OutputStream.nullOutputStream();
+        closed.close();
+        String file = "--grants-file=" + directory.resolve("grants");
+        for (List<String> command : List.of(
+                List.of("token", "create", "reader", "--permission=read", "--all-databases", file),
+                List.of("token", "revoke", "reader", file))) {
+            assertThat(VarveCommand.executeCommand(new Invocation(closed, OutputStream.nullOutputStream()), command))
+                    .isEqualTo(4);
+        }
     }
 
     @Tag("slow")

@@ -63,6 +63,8 @@ public final class ErrorReporter {
         SentMutation mutation = invocation.findEffectiveMutation();
         if (exitCode == ExitCodes.UNCERTAIN_OUTCOME && mutation != null) {
             reportResolveCommand(error, mutation, report);
+        } else if (invocation.getChangedFile() != null) {
+            invocation.printMessage("The file '" + invocation.getChangedFile() + "' was changed before this failure.");
         }
         printReport(report);
         return exitCode;
@@ -94,7 +96,7 @@ public final class ErrorReporter {
             return ExitCodes.IDENTITY_REUSED;
         }
         // All remaining codes claim that the command had no effect, whichever of its steps failed.
-        if (error instanceof UncertainOutcomeException || invocation.findEffectiveMutation() != null) {
+        if (error instanceof UncertainOutcomeException || invocation.getFailureExitCode() != ExitCodes.FAILED) {
             return ExitCodes.UNCERTAIN_OUTCOME;
         }
         if (error instanceof VersionConflictException) {

@@ -6,6 +6,7 @@ import io.varve.cli.output.TerminalText;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class Invocation {
     private boolean isExiting;
     private volatile @Nullable SentMutation sentMutation;
     private volatile @Nullable SentMutation earlierMutation;
+    private volatile @Nullable Path changedFile;
 
     public Invocation(OutputStream stdout, OutputStream stderr) {
         this.stdout = new CountingOutputStream(stdout);
@@ -67,9 +69,19 @@ public final class Invocation {
         return latest != null && latest.job().mayHaveEffect() ? latest : earlierMutation;
     }
 
+    /** Records that the command has changed {@code file}, so that a later failure does not claim no effect. */
+    public void recordChangedFile(Path file) {
+        changedFile = file;
+    }
+
+    @Nullable
+    Path getChangedFile() {
+        return changedFile;
+    }
+
     /** Returns the exit code of a failure that has no classification. */
     int getFailureExitCode() {
-        return findEffectiveMutation() == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
+        return findEffectiveMutation() == null && changedFile == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
     }
 
     public OutputFormat getFormat() {

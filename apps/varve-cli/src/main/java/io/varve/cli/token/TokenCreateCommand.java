@@ -63,10 +63,12 @@ final class TokenCreateCommand extends GrantsFileCommand {
                 Files.delete(secretFile);
                 throw e;
             }
+            getInvocation().recordChangedFile(grantsFile);
             printResult(describeGrant(grant).add("secret_file", secretFile));
             return;
         }
         GrantsFile.addGrant(grantsFile, token, grant);
+        getInvocation().recordChangedFile(grantsFile);
         if (getInvocation().getFormat() == OutputFormat.JSON) {
             printResult(describeGrant(grant).add("token", token.getSecret()));
         } else {

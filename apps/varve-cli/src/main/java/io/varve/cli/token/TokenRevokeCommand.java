@@ -14,6 +14,7 @@ final class TokenRevokeCommand extends GrantsFileCommand {
     @Override
     protected void runCommand() throws IOException {
         GrantsFile.removeGrant(grantsFile, name);
+        getInvocation().recordChangedFile(grantsFile);
         printResult(new Fields().add("revoked", name));
     }
 }
