@@ -6,8 +6,10 @@ import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.NullVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -19,6 +21,8 @@ public final class ArrowRows {
     public static final String JSON_TEXT_PREFIX = "\u001e";
 
     static final DictionaryProvider NO_DICTIONARIES = new DictionaryProvider.MapDictionaryProvider();
+
+    private static final int MAX_SLICE_NULL_COUNT = 1 << 20;
 
     private ArrowRows() {}
 
@@ -67,6 +71,52 @@ public final class ArrowRows {
             }
             convertVector(source, dictionaries, target, column);
         });
+    }
+
+    /**
+     * Passes the result of {@link RowBlock#readSparseRows} to {@code consumer} with the layouts of {@code schema}, in slices
+     * of bounded size. The consumer also gets the index of each slice's first row.
+     */
+    public static void forEachSlice(
+            VectorSchemaRoot rows,
+            TableSchema schema,
+            BufferAllocator allocator,
+            ObjIntConsumer<VectorSchemaRoot> consumer) {
+        double nullCount = IntStream.range(0, schema.columns().size())
+                .filter(index -> rows.getVector(index) instanceof NullVector)
+                .mapToDouble(
+                        index -> countNullValues(schema.columns().get(index).type()))
+                .sum();
+        if (nullCount == 0) {
+            consumer.accept(rows, 0);
+            return;
+        }
+        int sliceRowCount = (int) Math.ceil(MAX_SLICE_NULL_COUNT / nullCount);
+        IntStream.iterate(0, start -> start < rows.getRowCount(), start -> start + sliceRowCount)
+                .forEach(start -> {
+                    int count = Math.min(sliceRowCount, rows.getRowCount() - start);
+                    try (VectorSchemaRoot slice = createRows(
+                            schema.columns(),
+                            count,
+                            allocator,
+                            (target, index) -> new VectorAppender(
+                                            rows.getVector(index),
+                                            target,
+                                            schema.columns().get(index).type(),
+                                            NO_DICTIONARIES)
+                                    .appendRange(start, 0, count))) {
+                        consumer.accept(slice, start);
+                    }
+                });
+    }
+
+    /** Returns about how many values one null of {@code type} occupies in its vector and the vector's children. */
+    private static double countNullValues(ColumnType type) {
+        return 1
+                + Math.max(1, type.getArraySize())
+                        * type.getChildren().stream()
+                                .mapToDouble(child -> countNullValues(child.type()))
+                                .sum();
     }
 
     /** Throws {@link TableException} unless {@code rows}, which has the layouts of {@code schema}, holds only valid values. */

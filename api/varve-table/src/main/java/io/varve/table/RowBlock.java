@@ -1,12 +1,18 @@
 package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.varve.client.BlockInfo;
 import io.varve.protocol.BufferPool;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.NullVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /** One block of a scan. Its content may still be in transit. Thread-safe. */
@@ -37,6 +43,18 @@ public final class RowBlock {
      * @throws TableException if the block is invalid
      */
     public VectorSchemaRoot readRows(List<Column> columns, BufferAllocator allocator) {
+        return decodeRows(columns, allocator, /* isSparse= */ false);
+    }
+
+    /**
+     * Like {@link #readRows}, but a nested column that the block lacks is a {@link NullVector}. The nulls of an added {@code
+     * FLOAT[1536]} column would otherwise take gigabytes.
+     */
+    public VectorSchemaRoot readSparseRows(List<Column> columns, BufferAllocator allocator) {
+        return decodeRows(columns, allocator, /* isSparse= */ true);
+    }
+
+    private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, boolean isSparse) {
         for (Column column : columns) {
             ColumnType type =
                     schema.schema().findColumn(column.name()).orElse(column).type();
@@ -51,11 +69,13 @@ public final class RowBlock {
             byte[] content = source.acquireContent();
             ArrowBlock block = ArrowBlock.parseContent(content, getInfo().getUncompressedSize());
             statistics.checkRowCount(block);
-            VectorSchemaRoot rows = ArrowRows.createRows(
+            VectorSchemaRoot rows = readColumns(
+                    block,
                     columns,
-                    getRowCount(),
                     allocator,
-                    (vector, index) -> readColumn(block, columns.get(index), vector));
+                    column -> isSparse
+                            && column.type().isNested()
+                            && findStoredColumn(block, column).isEmpty());
             BufferPool.releaseBuffer(content);
             return rows;
         } catch (IllegalArgumentException | InexactValueException e) {
@@ -63,28 +83,47 @@ public final class RowBlock {
         }
     }
 
+    private VectorSchemaRoot readColumns(
+            ArrowBlock block, List<Column> columns, BufferAllocator allocator, Predicate<Column> isOmitted) {
+        List<Column> loadedColumns = columns.stream().filter(isOmitted.negate()).toList();
+        Iterator<FieldVector> loaded = ArrowRows.createRows(
+                        loadedColumns,
+                        getRowCount(),
+                        allocator,
+                        (vector, index) -> readColumn(block, loadedColumns.get(index), vector))
+                .getFieldVectors()
+                .iterator();
+        List<FieldVector> vectors = new ArrayList<>();
+        columns.forEach(column ->
+                vectors.add(isOmitted.test(column) ? new NullVector(column.name(), getRowCount()) : loaded.next()));
+        return new VectorSchemaRoot(columns.stream().map(Column::toField).toList(), vectors, getRowCount());
+    }
+
+    private Optional<Column> findStoredColumn(ArrowBlock block, Column column) {
+        return schema.getStoredColumns(column.name()).stream()
+                .filter(stored -> block.getColumns().containsKey(stored.name()))
+                .findFirst();
+    }
+
     private void readColumn(ArrowBlock block, Column column, FieldVector target) {
-        for (Column stored : schema.getStoredColumns(column.name())) {
-            ArrowArray array = block.getColumns().get(stored.name());
-            if (array != null) {
-                ArrayValidator.checkColumn(array, stored.type());
-                ColumnType layout =
-                        ArrowTypes.holdsSqlText(array.field(), stored.type()) ? ColumnType.VARCHAR : stored.type();
-                try (FieldVector loaded =
-                                new Column(stored.name(), layout).toField().createVector(target.getAllocator());
-                        FieldVector parsed = stored.toField().createVector(target.getAllocator())) {
-                    array.loadVector(loaded);
-                    // The text 0.1 of a FLOAT is not the DOUBLE 0.1, so text is parsed before it is widened.
-                    boolean needsTwoSteps =
-                            !layout.equals(stored.type()) && !stored.type().equals(column.type());
-                    if (needsTwoSteps) {
-                        ArrowRows.convertVector(loaded, ArrowRows.NO_DICTIONARIES, parsed, stored);
-                        parsed.setValueCount(array.length());
-                    }
-                    ArrowRows.convertVector(needsTwoSteps ? parsed : loaded, ArrowRows.NO_DICTIONARIES, target, column);
-                }
-                return;
+        Column stored = findStoredColumn(block, column).orElse(null);
+        if (stored == null) {
+            return;
+        }
+        ArrowArray array = requireNonNull(block.getColumns().get(stored.name()));
+        ArrayValidator.checkColumn(array, stored.type());
+        ColumnType layout = ArrowTypes.holdsSqlText(array.field(), stored.type()) ? ColumnType.VARCHAR : stored.type();
+        try (FieldVector loaded = new Column(stored.name(), layout).toField().createVector(target.getAllocator());
+                FieldVector parsed = stored.toField().createVector(target.getAllocator())) {
+            array.loadVector(loaded);
+            // The text 0.1 of a FLOAT is not the DOUBLE 0.1, so text is parsed before it is widened.
+            boolean needsTwoSteps =
+                    !layout.equals(stored.type()) && !stored.type().equals(column.type());
+            if (needsTwoSteps) {
+                ArrowRows.convertVector(loaded, ArrowRows.NO_DICTIONARIES, parsed, stored);
+                parsed.setValueCount(array.length());
             }
+            ArrowRows.convertVector(needsTwoSteps ? parsed : loaded, ArrowRows.NO_DICTIONARIES, target, column);
         }
     }
 

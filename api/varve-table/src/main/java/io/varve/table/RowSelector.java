@@ -111,7 +111,7 @@ final class RowSelector {
     private static void forEachRow(
             TableSnapshot table, RowBlock block, BitSet indexes, ObjIntConsumer<Object> consumer) {
         try (BufferAllocator allocator = new RootAllocator();
-                VectorSchemaRoot rows = block.readRows(table.getSchema().columns(), allocator)) {
+                VectorSchemaRoot rows = block.readSparseRows(table.getSchema().columns(), allocator)) {
             indexes.stream().forEach(index -> {
                 Map<String, Object> row = new HashMap<>();
                 for (FieldVector vector : rows.getFieldVectors()) {

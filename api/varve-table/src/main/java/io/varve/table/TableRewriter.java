@@ -128,8 +128,14 @@ final class TableRewriter {
                     blockIds.add(block.getInfo().getId());
                     deletedRowCount +=
                             deletedRows.get().get(0, block.getRowCount()).cardinality();
-                    try (VectorSchemaRoot rows = block.readRows(base.getSchema().columns(), allocator)) {
-                        writer.writeRowsExcept(rows, deletedRows.get());
+                    try (VectorSchemaRoot rows =
+                            block.readSparseRows(base.getSchema().columns(), allocator)) {
+                        ArrowRows.forEachSlice(
+                                rows,
+                                base.getSchema(),
+                                allocator,
+                                (slice, start) -> writer.writeRowsExcept(
+                                        slice, deletedRows.get().get(start, start + slice.getRowCount())));
                     }
                 }
             }

@@ -3,6 +3,7 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,21 @@ class SchemaChangeTest extends TableCommandTestBase {
                 .contains("does not hold every value");
         runJson("compact", database, "t").assertExitCode(0);
         assertThat(queryRows("FROM t")).isEqualTo(rows);
+    }
+
+    @Test
+    void readsAndRewritesTheNullsOfAnAddedArrayColumnInSlices() throws IOException {
+        importText("t", "t.csv", "id\n" + "1\n2\n3\n".repeat(700)).assertExitCode(0);
+        changeColumn("add", "v=STRUCT(a TINYINT[1535], l VARCHAR[])");
+        Path file = directory.resolve("t.arrow");
+        String query = "SELECT count(*), sum(id), count(v), count(v.a[1]), count(v.l) FROM t";
+        assertThat(queryRows(query)).isEqualTo("[[2100,4200,0,0,0]]");
+
+        runJson("export", database, "t", "--file", file).assertExitCode(0);
+        runJson("delete", database, "t", "--where=id = 2").assertExitCode(0);
+        runJson("import", database, "t", file).assertExitCode(0);
+
+        assertThat(queryRows(query)).isEqualTo("[[3500,7000,0,0,0]]");
     }
 
     private void changeColumn(String operation, String... arguments) {

@@ -17,6 +17,7 @@ class TypedFileImportTest extends TableCommandTestBase {
             int96_distant.parquet | TIMESTAMP[] | [[['9999-12-31 00:00:00',null,'0001-01-01 00:00:00.000001']]]
             nested_dictionary.arrow | VARCHAR[] | [[['a','b']],[['a']]]
             json_list.parquet | JSON[] | [[1,[{'a':1},null]]]
+            null_field.parquet | STRUCT(a VARCHAR, b BIGINT) | [[{'a':null,'b':1}],[null]]
             list_empty.parquet | VARCHAR[] | [[[]]]
             utc_nanos.parquet | TIMESTAMP WITH TIME ZONE | [['2027-01-15 08:00:00+00']]
             """)

@@ -1,13 +1,17 @@
 package io.varve.sql.internal.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.table.ArrowRows;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -18,12 +22,7 @@ import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 /** Writes Arrow IPC files, whose fields are those of a table's blocks. */
 final class ArrowExporter {
     private interface BatchSource {
-        void forEachBatch(BatchWriter writer) throws IOException;
-    }
-
-    private interface BatchWriter {
-        /** Also closes {@code rows}. */
-        void writeBatch(VectorSchemaRoot rows) throws IOException;
+        void forEachBatch(Consumer<VectorSchemaRoot> writer) throws IOException;
     }
 
     private ArrowExporter() {}
@@ -32,7 +31,10 @@ final class ArrowExporter {
         try {
             writeFile(session, schema, file, writer -> {
                 for (Iterator<RowSource.Batch> batches = rows.scanColumns(schema.columns()); batches.hasNext(); ) {
-                    writer.writeBatch(batches.next().readRows(session.getAllocator()));
+                    try (VectorSchemaRoot batch = batches.next().readRows(session.getAllocator())) {
+                        ArrowRows.forEachSlice(
+                                batch, schema, session.getAllocator(), (slice, start) -> writer.accept(slice));
+                    }
                 }
             });
         } catch (IOException e) {
@@ -47,8 +49,10 @@ final class ArrowExporter {
         session.queryBatches("SELECT " + values + " FROM " + relation, batches -> {
             writeFile(session, schema, file, writer -> {
                 while (batches.loadNextBatch()) {
-                    writer.writeBatch(ArrowRows.convertRows(
-                            batches.getVectorSchemaRoot(), batches, schema, session.getAllocator()));
+                    try (VectorSchemaRoot batch = ArrowRows.convertRows(
+                            batches.getVectorSchemaRoot(), batches, schema, session.getAllocator())) {
+                        writer.accept(batch);
+                    }
                 }
             });
             return true;
@@ -61,12 +65,15 @@ final class ArrowExporter {
                 FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 ArrowFileWriter writer = new ArrowFileWriter(output, null, channel)) {
             source.forEachBatch(rows -> {
-                try (rows;
-                        ArrowRecordBatch batch = new VectorUnloader(rows).getRecordBatch()) {
+                try (ArrowRecordBatch batch = new VectorUnloader(rows).getRecordBatch()) {
                     new VectorLoader(output).load(batch);
                     writer.writeBatch();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
                 }
             });
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
         }
     }
 }

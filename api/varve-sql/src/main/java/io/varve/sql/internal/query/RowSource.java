@@ -14,7 +14,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 public interface RowSource {
     /** Consecutive rows, which any thread may read, once. */
     interface Batch {
-        /** Returns validated vectors with the layouts of the scanned columns. The caller closes them. */
+        /** Returns validated vectors with the layouts of the scanned columns, or null vectors. The caller closes them. */
         VectorSchemaRoot readRows(BufferAllocator allocator);
     }
 
@@ -27,6 +27,6 @@ public interface RowSource {
 
     static RowSource ofBlocks(Iterable<RowBlock> blocks) {
         return columns ->
-                Iterators.transform(blocks.iterator(), block -> allocator -> block.readRows(columns, allocator));
+                Iterators.transform(blocks.iterator(), block -> allocator -> block.readSparseRows(columns, allocator));
     }
 }

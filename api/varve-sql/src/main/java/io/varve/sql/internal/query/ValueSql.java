@@ -125,7 +125,10 @@ public record ValueSql(String sql, ColumnType type) {
         if (type.equals(ColumnType.BLOB)) {
             return "4 + coalesce(octet_length(" + sql + "), 0)";
         }
-        return type.getArrowType() instanceof ArrowType.Utf8 ? "4 + coalesce(strlen(" + sql + "::VARCHAR), 0)" : "8";
+        // DuckDB fails internally on the text of a null-typed field.
+        return type.getArrowType() instanceof ArrowType.Utf8 && type.getKind() != Kind.NULL
+                ? "4 + coalesce(strlen(" + sql + "::VARCHAR), 0)"
+                : "8";
     }
 
     /** Returns the child at {@code index} of a struct or a union. */

@@ -18,9 +18,11 @@ import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.FixedSizeBinaryVector;
 import org.apache.arrow.vector.IntervalMonthDayNanoVector;
+import org.apache.arrow.vector.NullVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.ListVector;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.duckdb.NativeVector;
 
 /** Copies validated Arrow vectors to DuckDB vectors, whose memory layout is part of DuckDB's C API. Not thread-safe. */
@@ -53,6 +55,10 @@ final class VectorCopier {
         if (count == 0) {
             return;
         }
+        if (source instanceof NullVector) {
+            writeNulls(type, count, target);
+            return;
+        }
         if (type.isNested()) {
             copyChildren(source, type, start, count, target);
         } else if (source instanceof BaseVariableWidthVector) {
@@ -61,6 +67,19 @@ final class VectorCopier {
             copyFixedWidthValues((BaseFixedWidthVector) source, start, count, target);
         }
         copyValidity(source.getValidityBuffer(), start, count, target);
+    }
+
+    private static void writeNulls(ColumnType type, int count, NativeVector target) {
+        target.getValidity(count).put(new byte[(count + 7) / 8]);
+        if (type.getArrowType() instanceof ArrowType.FixedSizeList array) {
+            writeNulls(type.getChildType(0), Math.multiplyExact(count, array.getListSize()), target.getArrayElements());
+        } else if (type.hasElements()) {
+            target.getValues(16L * count).put(new byte[16 * count]);
+        } else {
+            for (int index = 0; index < type.getChildren().size(); index++) {
+                writeNulls(type.getChildType(index), count, target.getField(index));
+            }
+        }
     }
 
     private static void copyValidity(ArrowBuf bitmap, int start, int count, NativeVector target) {
