@@ -1,0 +1,39 @@
+# Real stores: a check for operators, Azure and S3 Express
+
+## Problem
+
+Every published figure rests on a simulator, and the adapter contract had been implemented only for S3 and files. No cloud
+account was available, so everything below ran on loopback, on a shared 32-core machine. The figures are single runs and only indications.
+
+## `store check` measures its bill
+
+A formula from the published request counts would be outdated by each change to the log, and wrong where the store's latency
+changes the batching. The command runs a real node under a temporary prefix and counts its requests instead.
+
+| Simulator profile | Run, s | PUT p99, ms | 3 copies on one key | On 3 keys | Commit p99, ms | Store writes/s at 1,000 commits/s |
+|---|---|---|---|---|---|---|
+| `s3` | 45 | 102 | 69 | 53 | 68 | 1,879 |
+| `s3-rough` | 44 | 92 | 74 | 54 | 178 | 1,248 |
+| `express` | 35 | 16 | 11 | 9 | 13 | 2,015 |
+
+These are with one log for each of 32 shards, where one 503 still stopped a node's hedging. The conformance kit assumed a store without
+errors, which at one 503 in 1,000 writes would fail its 1,100-key listing check in two runs of three. It now tells a failed request
+from a wrong answer, and only the former is repeated.
+
+## Azure
+
+- **Transport.** The SDK's default needs Netty 4.1 and native TLS libraries, and Varve has Netty 4.2. With the JDK transport, and without
+  JNA (3.2 MB, for desktop token caches), the adapter adds 4.8 MB, not counting Jackson's core jars.
+- That transport logs a warning for each request with `Content-Length`. No test saw it; the first run of the command did. Removing the header passed
+  every test on Azurite, but sent writes without a length, which Put Blob requires. Buffering the body did not help.
+  The header is now hidden from iteration only, and a test checks it on the wire.
+- **Suffix reads.** Asking for the size first would double the round trips of each root read, which every read of the latest version waits for.
+  The adapter reads the first 64 KiB instead: one request for a small object, two and 64 KiB of waste for a large one.
+- **Deletes** are single requests, 32 at a time. Blob Batch would be one more dependency for background work.
+
+## S3 Express
+
+The SDK keeps its session cache inside its client, whose CPU cost is the reason for [our own transport](s3-client.md). One cache of
+renewable credentials now serves both sessions and roles, whose providers used to block an event loop. It times a session with the
+monotonic clock from the documented five minutes, so a wrong host clock cannot keep an expired one. The SDK's own client also runs against
+the simulator's directory buckets, so that the adapter and the simulator cannot share a misreading of the session protocol.
