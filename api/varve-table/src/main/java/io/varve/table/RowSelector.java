@@ -11,6 +11,7 @@ import io.varve.client.ChangeFeed;
 import io.varve.client.Database;
 import io.varve.client.VersionInfo;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ final class RowSelector {
     // The matching rows of the appended blocks that have been rewritten, and those that this attempt has not seen yet.
     private final Multiset<Object> mergedRows = HashMultiset.create();
     private Multiset<Object> unseenRows = HashMultiset.create();
+    private final List<TableSchema> mergedSchemas = new ArrayList<>();
     private @Nullable TableSnapshot table;
 
     RowSelector(Database database, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher) {
@@ -63,6 +65,8 @@ final class RowSelector {
                 recordVersion(latest.getName(), versions.next());
             }
         }
+        // Rows are comparable only while their columns keep their names and types.
+        mergedSchemas.forEach(latest::checkColumns);
         table = latest;
         unseenRows = HashMultiset.create(mergedRows);
         return Iterables.filter(latest.listBlocks(ranges), block -> !appendedBlockIds.contains(block.getId()));
@@ -99,6 +103,7 @@ final class RowSelector {
                     .collect(Collectors.toSet());
             if (!mergedIds.isEmpty()) {
                 TableSnapshot before = TableSnapshot.open(database.getSnapshot(version.version() - 1), name);
+                mergedSchemas.add(before.getSchema());
                 before.readBlocks(
                                 Iterables.filter(before.listBlocks(ranges), block -> mergedIds.contains(block.getId())))
                         .forEach(block ->

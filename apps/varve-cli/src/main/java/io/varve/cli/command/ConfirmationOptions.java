@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.cli.output.Fields;
 import io.varve.cli.output.TerminalText;
+import io.varve.client.Job;
 import io.varve.client.ReleaseEstimate;
 import java.io.Console;
 import java.util.Optional;
@@ -33,7 +34,7 @@ public final class ConfirmationOptions {
     }
 
     /** Returns the estimate for a dry run. Otherwise runs {@code mutation}, after a prompt if there is a terminal. */
-    public Fields runConfirmed(String database, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
+    public Fields runConfirmed(Job job, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
         if (isDryRun) {
             ReleaseEstimate estimate = estimator.get();
             return new Fields()
@@ -45,7 +46,8 @@ public final class ConfirmationOptions {
                     .add("stored_bytes", estimate.storedBytes());
         }
         Optional<Console> console = findConsole();
-        if (!isConfirmed && console.isPresent()) {
+        // A replay removes nothing, and its database may be gone.
+        if (!isConfirmed && console.isPresent() && job.beginRun().isEmpty()) {
             ReleaseEstimate estimate = estimator.get();
             String answer = console.get()
                     .readLine(
@@ -53,7 +55,7 @@ public final class ConfirmationOptions {
                             estimate.versionCount(),
                             estimate.blockCount(),
                             estimate.storedBytes(),
-                            TerminalText.escapeLines(database));
+                            TerminalText.escapeLines(job.getDatabase().getName()));
             checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
         }
         return mutation.get();

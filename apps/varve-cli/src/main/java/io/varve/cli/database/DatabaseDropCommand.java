@@ -36,6 +36,6 @@ final class DatabaseDropCommand extends MutationCommand {
     protected Fields runMutation(Job job) {
         confirmation.requireConfirmation();
         return confirmation.runConfirmed(
-                name, job.getDatabase()::estimateDrop, () -> describeCommit(job.dropDatabase(isForced)));
+                job, job.getDatabase()::estimateDrop, () -> describeCommit(job.dropDatabase(isForced)));
     }
 }

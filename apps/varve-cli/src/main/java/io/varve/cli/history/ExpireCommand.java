@@ -63,7 +63,7 @@ public final class ExpireCommand extends MutationCommand {
         Database database = job.getDatabase();
         ExpiryRule rule = createRule();
         return confirmation.runConfirmed(
-                databaseName,
+                job,
                 () -> database.estimateExpiry(rule),
                 () -> new Fields().add("horizon", database.expireVersions(rule)));
     }
