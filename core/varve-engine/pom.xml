@@ -31,11 +31,6 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <importPaths>
-            <importPath>${project.basedir}/../varve-protocol/src/main/protobuf</importPath>
-          </importPaths>
-        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.LocationRecord;
 import io.varve.engine.format.ObjectEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.state.CatalogRecords;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.StateFamily;
@@ -30,8 +32,8 @@ import java.util.TreeSet;
  * original location for life, and one relocation maps that to the current one.
  */
 public final class Relocations {
-    private static final StateFamily<BlockLocation> RELOCATIONS =
-            new StateFamily<>(Family.RELOCATIONS, BlockLocation.parser());
+    private static final StateFamily<BlockLocation> RELOCATIONS = new StateFamily<>(
+            Family.RELOCATIONS, LocationRecord.parser(), CatalogRecords::toRecord, CatalogRecords::toMessage);
 
     private Relocations() {}
 

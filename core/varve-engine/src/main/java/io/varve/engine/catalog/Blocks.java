@@ -2,10 +2,12 @@ package io.varve.engine.catalog;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.Relocations;
+import io.varve.engine.format.BlockRecord;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.CatalogRecords;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks of a table at a version: those added by it and not removed by it. */
 public final class Blocks {
-    static final StateFamily<LocatedBlock> LIVE_BLOCKS = new StateFamily<>(Family.BLOCKS, LocatedBlock.parser());
+    static final StateFamily<LocatedBlock> LIVE_BLOCKS =
+            new StateFamily<>(Family.BLOCKS, BlockRecord.parser(), CatalogRecords::toRecord, CatalogRecords::toMessage);
 
     private Blocks() {}
 
@@ -90,7 +93,10 @@ public final class Blocks {
         }
         decision.getBatch().delete(Family.BLOCKS, key);
         decision.getBatch()
-                .put(Family.REMOVED_BLOCKS, key, encodeRemovedBlock(block.toByteString(), lineage.getVersion() + 1));
+                .put(
+                        Family.REMOVED_BLOCKS,
+                        key,
+                        encodeRemovedBlock(LIVE_BLOCKS.encodeValue(block), lineage.getVersion() + 1));
     }
 
     /**
@@ -112,7 +118,7 @@ public final class Blocks {
         batch.put(
                 Family.REMOVED_BLOCKS,
                 key,
-                encodeRemovedBlock(earlier.toByteString(), block.getRemovedVersions(earlierCount - 1)));
+                encodeRemovedBlock(LIVE_BLOCKS.encodeValue(earlier), block.getRemovedVersions(earlierCount - 1)));
     }
 
     /** Loads the index pages of {@code blockIds} together. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.DatabaseEntry;
@@ -14,6 +15,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.IncompleteCommitException;
+import io.varve.engine.state.JournalRecords;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.Commit;
@@ -200,9 +202,10 @@ public final class SteppedCommitter {
     }
 
     private void writeStagedBlocks(JournalEntry entry) {
-        Iterator<BlockLocation> locations =
-                BlockRegistry.locateBlocks(entry.getUploadsList()).iterator();
-        for (TableChange change : entry.getBatch().getChangesList()) {
+        Iterator<BlockLocation> locations = BlockRegistry.locateBlocks(
+                        Lists.transform(entry.getUploadsList(), JournalRecords::toMessage))
+                .iterator();
+        for (TableChange change : JournalRecords.toMessage(entry.getBatch()).getChangesList()) {
             PreparedTable.Builder table = getTable(change.getTable());
             long blockId = table.getFirstBlockId() + table.getBlockCount();
             Set<Long> columns = columnHashes.get(change.getTable());

@@ -2,9 +2,11 @@ package io.varve.engine.catalog;
 
 import io.varve.engine.format.Counter;
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.TagRecord;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.state.CatalogRecords;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
@@ -22,7 +24,8 @@ import java.util.TreeSet;
 
 /** Names of versions. A tagged version does not expire. */
 public final class Tags {
-    static final StateFamily<TagDescriptor> TAGS = new StateFamily<>(Family.TAGS, TagDescriptor.parser());
+    static final StateFamily<TagDescriptor> TAGS =
+            new StateFamily<>(Family.TAGS, TagRecord.parser(), CatalogRecords::toRecord, CatalogRecords::toMessage);
     private static final StateFamily<Counter> TAG_COUNTS = new StateFamily<>(Family.TAGGED_VERSIONS, Counter.parser());
 
     private Tags() {}

@@ -6,9 +6,11 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.ManifestHeader;
+import io.varve.engine.format.ManifestRecord;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.CatalogRecords;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
@@ -27,7 +29,8 @@ import java.util.function.LongPredicate;
 
 /** The manifests of a database, keyed newest first, and the reads that select versions. */
 public final class Versions {
-    static final StateFamily<Manifest> MANIFESTS = new StateFamily<>(Family.MANIFESTS, Manifest.parser());
+    static final StateFamily<Manifest> MANIFESTS = new StateFamily<>(
+            Family.MANIFESTS, ManifestRecord.parser(), CatalogRecords::toRecord, CatalogRecords::toMessage);
 
     /** Skips the deltas: every block read needs its version's manifest, which can list 100,000 removed blocks. */
     private static final StateFamily<ManifestHeader> HEADERS =

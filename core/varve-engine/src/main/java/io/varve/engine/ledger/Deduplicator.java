@@ -7,6 +7,7 @@ import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
+import io.varve.engine.state.ResultRecords;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
@@ -41,7 +42,7 @@ public final class Deduplicator {
         if (id != null) {
             LedgerEntry entry = LedgerEntry.newBuilder()
                     .setRequestDigest(RequestDigests.digestRequest(request))
-                    .setResponse(response)
+                    .setResponse(ResultRecords.toRecord(response))
                     .setIdempotencyKey(response.hasFailure() ? request.getIdempotencyKey() : "")
                     .build();
             RequestLedger.putEntry(decision.getBatch(), request.getDatabase(), id, entry);
@@ -82,7 +83,7 @@ public final class Deduplicator {
     }
 
     private static Response replayKey(IndexView view, Request request, KeyEntry entry) {
-        CommitReceipt receipt = entry.getReceipt();
+        CommitReceipt receipt = ResultRecords.toMessage(entry.getReceipt());
         boolean isDropped = Databases.isDroppedSince(view, request.getDatabase(), receipt.getVersion());
         if (!isDropped && RequestDigests.matchesContent(entry.getContentDigest(), request)) {
             return newReplay(view, request, Response.newBuilder().setReceipt(receipt));
@@ -95,13 +96,14 @@ public final class Deduplicator {
 
     private static Response replayRequest(IndexView view, Request request, LedgerEntry entry) {
         if (entry.getRequestDigest().isEmpty() || RequestDigests.matchesRequest(entry.getRequestDigest(), request)) {
-            return newReplay(view, request, entry.getResponse().toBuilder());
+            return newReplay(view, request, ResultRecords.toMessage(entry.getResponse()).toBuilder());
         }
         Failure.Builder failure = Failures.newFailure(
                 FailureCode.REQUEST_ID_REUSED,
                 "Request id " + request.getRequestId() + " was already used with other arguments");
         if (entry.getResponse().hasReceipt()) {
-            failure.setExistingCommit(entry.getResponse().getReceipt());
+            failure.setExistingCommit(
+                    ResultRecords.toMessage(entry.getResponse().getReceipt()));
         }
         return Failures.newResponse(failure);
     }

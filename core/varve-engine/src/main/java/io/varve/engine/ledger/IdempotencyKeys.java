@@ -5,6 +5,7 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
+import io.varve.engine.state.ResultRecords;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Request;
@@ -23,7 +24,7 @@ final class IdempotencyKeys {
 
     static void recordCommit(Decision decision, Request request, CommitReceipt receipt) {
         KeyEntry entry = KeyEntry.newBuilder()
-                .setReceipt(receipt)
+                .setReceipt(ResultRecords.toRecord(receipt))
                 .setContentDigest(RequestDigests.digestContent(request))
                 .build();
         ENTRIES.put(decision.getBatch(), encodeKey(request.getDatabase(), request.getIdempotencyKey()), entry);

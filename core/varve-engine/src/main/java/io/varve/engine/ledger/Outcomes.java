@@ -7,6 +7,7 @@ import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Query;
+import io.varve.engine.state.ResultRecords;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
@@ -60,7 +61,9 @@ public final class Outcomes {
                     decision.getBatch(),
                     request.getDatabase(),
                     id,
-                    LedgerEntry.newBuilder().setResponse(refusal).build());
+                    LedgerEntry.newBuilder()
+                            .setResponse(ResultRecords.toRecord(refusal))
+                            .build());
         }
         if (report.getState() == State.NOT_FOUND) {
             report.setState(State.CANCELLED);
@@ -139,12 +142,14 @@ public final class Outcomes {
         OutcomeReport.Builder toReport() {
             OutcomeReport.Builder report = OutcomeReport.newBuilder().setLogPosition(keyEntry.getFencePosition());
             if (keyEntry.hasReceipt() || transaction.hasReceipt()) {
-                CommitReceipt receipt = keyEntry.hasReceipt() ? keyEntry.getReceipt() : transaction.getReceipt();
+                CommitReceipt receipt = keyEntry.hasReceipt()
+                        ? ResultRecords.toMessage(keyEntry.getReceipt())
+                        : transaction.getReceipt();
                 return report.setState(State.COMMITTED)
                         .setResponse(Response.newBuilder().setReceipt(receipt));
             }
             if (ledgerEntry != null && !ledgerEntry.getResponse().hasFailure()) {
-                return report.setState(State.COMMITTED).setResponse(ledgerEntry.getResponse());
+                return report.setState(State.COMMITTED).setResponse(ResultRecords.toMessage(ledgerEntry.getResponse()));
             }
             if (unusedId != null || transaction.getState() == TransactionDescriptor.State.OPEN) {
                 return report.setState(State.NOT_FOUND);
@@ -153,7 +158,7 @@ public final class Outcomes {
                 boolean isCancelled = key.isEmpty() ? !transaction.getId().isEmpty() : keyEntry.getFencePosition() > 0;
                 return report.setState(isCancelled ? State.CANCELLED : State.NOT_FOUND);
             }
-            Response response = ledgerEntry.getResponse();
+            Response response = ResultRecords.toMessage(ledgerEntry.getResponse());
             return Failures.hasCode(response, FailureCode.REQUEST_CANCELLED)
                             || Failures.hasCode(response, FailureCode.SUPERSEDED)
                     ? report.setState(State.CANCELLED)

@@ -1,12 +1,15 @@
 package io.varve.engine.transaction;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.JournalEntry;
+import io.varve.engine.format.UploadRecord;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.JournalRecords;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Limits;
@@ -14,7 +17,6 @@ import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.TransactionDescriptor;
-import io.varve.protocol.v1.UploadedObject;
 import java.util.Iterator;
 import java.util.List;
 
@@ -68,7 +70,7 @@ public final class Journals {
     private static void addToTotals(TransactionState transaction, JournalEntry entry, int sign) {
         TransactionDescriptor.Builder totals = transaction.descriptor;
         totals.setBatchCount(totals.getBatchCount() + sign);
-        for (UploadedObject upload : entry.getUploadsList()) {
+        for (UploadRecord upload : entry.getUploadsList()) {
             long storedBytes = upload.getBlockSizesList().stream()
                     .mapToLong(Integer::longValue)
                     .sum();
@@ -92,7 +94,8 @@ public final class Journals {
         return Streams.zip(
                         entry.getBatch().getChangesList().stream()
                                 .flatMap(change -> change.getAddedBlocksList().stream()),
-                        BlockRegistry.locateBlocks(entry.getUploadsList()).stream(),
+                        BlockRegistry.locateBlocks(Lists.transform(entry.getUploadsList(), JournalRecords::toMessage))
+                                .stream(),
                         (block, location) -> LocatedBlock.newBuilder()
                                 .setBlock(BlockDescriptor.newBuilder()
                                         .setContentHash(block.getContentHash())

@@ -3,6 +3,7 @@ package io.varve.engine.transaction;
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.PageScan;
 import io.varve.engine.index.Family;
+import io.varve.engine.state.JournalRecords;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.protocol.v1.BatchPage;
@@ -60,7 +61,10 @@ public final class TransactionQueries {
                 list.getLimit());
         BatchPage.Builder page = BatchPage.newBuilder();
         while (scan.next()) {
-            scan.addEntry(Journals.ENTRIES.parseValue(scan.getValue()).getBatch(), page::addBatches);
+            scan.addEntry(
+                    JournalRecords.toMessage(
+                            Journals.ENTRIES.parseValue(scan.getValue()).getBatch()),
+                    page::addBatches);
         }
         return Response.newBuilder()
                 .setBatchPage(page.setHasMore(scan.finishPage()))

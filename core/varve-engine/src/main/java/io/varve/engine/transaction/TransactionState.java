@@ -8,6 +8,7 @@ import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
+import io.varve.engine.state.ResultRecords;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
@@ -32,7 +33,7 @@ final class TransactionState {
     TransactionState(String database, TransactionEntry stored) {
         this.key = new TransactionKey(database, stored.getTransaction().getId());
         this.entry = stored.toBuilder();
-        this.descriptor = entry.getTransactionBuilder();
+        this.descriptor = ResultRecords.toMessage(stored.getTransaction()).toBuilder();
     }
 
     static @Nullable TransactionState findOpen(IndexView view, TransactionKey key) {
@@ -141,7 +142,12 @@ final class TransactionState {
     }
 
     void writeEntry(Decision decision) {
-        (isOpen() ? OPEN : CLOSED).put(decision.getBatch(), key.encodeKey(), entry.build());
+        (isOpen() ? OPEN : CLOSED)
+                .put(
+                        decision.getBatch(),
+                        key.encodeKey(),
+                        entry.setTransaction(ResultRecords.toRecord(descriptor.build()))
+                                .build());
     }
 
     void deleteEntry(Decision decision) {

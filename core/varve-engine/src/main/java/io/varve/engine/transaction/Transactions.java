@@ -1,5 +1,6 @@
 package io.varve.engine.transaction;
 
+import com.google.common.collect.Lists;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.SteppedCommitter;
@@ -9,6 +10,8 @@ import io.varve.engine.format.TransactionEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.RequestDigests;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.JournalRecords;
+import io.varve.engine.state.ResultRecords;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.FailureCode;
@@ -37,7 +40,7 @@ public final class Transactions {
         TransactionState transaction = new TransactionState(
                 request.getDatabase(),
                 TransactionEntry.newBuilder()
-                        .setTransaction(descriptor)
+                        .setTransaction(ResultRecords.toRecord(descriptor.build()))
                         .setDeadlineMs(deadlineMillis)
                         .build());
         transaction.moveTimer(decision, deadlineMillis);
@@ -50,8 +53,8 @@ public final class Transactions {
         transaction.requireUnfenced(stage.getTransaction());
         BlockRegistry.registerBlocks(decision, request);
         JournalEntry entry = JournalEntry.newBuilder()
-                .setBatch(stage.getBatch())
-                .addAllUploads(request.getInternal().getUploadsList())
+                .setBatch(JournalRecords.toRecord(stage.getBatch()))
+                .addAllUploads(Lists.transform(request.getInternal().getUploadsList(), JournalRecords::toRecord))
                 .build();
         Journals.addEntry(decision, transaction, entry);
         return renewLease(decision, transaction);

@@ -1,0 +1,155 @@
+package io.varve.engine.state;
+
+import io.varve.engine.format.BlockDescriptorRecord;
+import io.varve.engine.format.BlockRecord;
+import io.varve.engine.format.LocationRecord;
+import io.varve.engine.format.ManifestRecord;
+import io.varve.engine.format.TableDeltaRecord;
+import io.varve.engine.format.TagRecord;
+import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.TableDelta;
+import io.varve.protocol.v1.TagDescriptor;
+
+/** Converts manifests, blocks and tags between their wire messages and their stored records. */
+public final class CatalogRecords {
+    private CatalogRecords() {}
+
+    public static ManifestRecord toRecord(Manifest message) {
+        ManifestRecord.Builder builder = ManifestRecord.newBuilder()
+                .setVersion(message.getVersion())
+                .setCommitTimeMs(message.getCommitTimeMs())
+                .setRequestId(message.getRequestId())
+                .setIdempotencyKey(message.getIdempotencyKey())
+                .setMessage(message.getMessage())
+                .setLogPosition(message.getLogPosition())
+                .setMaxCommitTimeMs(message.getMaxCommitTimeMs());
+        message.getTablesList().forEach(item -> builder.addTables(toRecord(item)));
+        if (message.hasRestoredVersion()) {
+            builder.setRestoredVersion(message.getRestoredVersion());
+        }
+        return builder.build();
+    }
+
+    public static Manifest toMessage(ManifestRecord record) {
+        Manifest.Builder builder = Manifest.newBuilder()
+                .setVersion(record.getVersion())
+                .setCommitTimeMs(record.getCommitTimeMs())
+                .setRequestId(record.getRequestId())
+                .setIdempotencyKey(record.getIdempotencyKey())
+                .setMessage(record.getMessage())
+                .setLogPosition(record.getLogPosition())
+                .setMaxCommitTimeMs(record.getMaxCommitTimeMs());
+        record.getTablesList().forEach(item -> builder.addTables(toMessage(item)));
+        if (record.hasRestoredVersion()) {
+            builder.setRestoredVersion(record.getRestoredVersion());
+        }
+        return builder.build();
+    }
+
+    public static TableDeltaRecord toRecord(TableDelta message) {
+        return TableDeltaRecord.newBuilder()
+                .setTable(message.getTable())
+                .setFirstBlockId(message.getFirstBlockId())
+                .setAddedBlockCount(message.getAddedBlockCount())
+                .addAllRemovedBlockIds(message.getRemovedBlockIdsList())
+                .setCreated(message.getCreated())
+                .setTruncated(message.getTruncated())
+                .setDropped(message.getDropped())
+                .setMetadataChanged(message.getMetadataChanged())
+                .build();
+    }
+
+    public static TableDelta toMessage(TableDeltaRecord record) {
+        return TableDelta.newBuilder()
+                .setTable(record.getTable())
+                .setFirstBlockId(record.getFirstBlockId())
+                .setAddedBlockCount(record.getAddedBlockCount())
+                .addAllRemovedBlockIds(record.getRemovedBlockIdsList())
+                .setCreated(record.getCreated())
+                .setTruncated(record.getTruncated())
+                .setDropped(record.getDropped())
+                .setMetadataChanged(record.getMetadataChanged())
+                .build();
+    }
+
+    public static BlockRecord toRecord(LocatedBlock message) {
+        BlockRecord.Builder builder = BlockRecord.newBuilder().addAllRemovedVersions(message.getRemovedVersionsList());
+        if (message.hasBlock()) {
+            builder.setBlock(toRecord(message.getBlock()));
+        }
+        if (message.hasLocation()) {
+            builder.setLocation(toRecord(message.getLocation()));
+        }
+        return builder.build();
+    }
+
+    public static LocatedBlock toMessage(BlockRecord record) {
+        LocatedBlock.Builder builder = LocatedBlock.newBuilder().addAllRemovedVersions(record.getRemovedVersionsList());
+        if (record.hasBlock()) {
+            builder.setBlock(toMessage(record.getBlock()));
+        }
+        if (record.hasLocation()) {
+            builder.setLocation(toMessage(record.getLocation()));
+        }
+        return builder.build();
+    }
+
+    public static BlockDescriptorRecord toRecord(BlockDescriptor message) {
+        return BlockDescriptorRecord.newBuilder()
+                .setId(message.getId())
+                .setAddedVersion(message.getAddedVersion())
+                .setContentHash(message.getContentHash())
+                .setUncompressedSize(message.getUncompressedSize())
+                .setStoredSize(message.getStoredSize())
+                .setMetadata(message.getMetadata())
+                .build();
+    }
+
+    public static BlockDescriptor toMessage(BlockDescriptorRecord record) {
+        return BlockDescriptor.newBuilder()
+                .setId(record.getId())
+                .setAddedVersion(record.getAddedVersion())
+                .setContentHash(record.getContentHash())
+                .setUncompressedSize(record.getUncompressedSize())
+                .setStoredSize(record.getStoredSize())
+                .setMetadata(record.getMetadata())
+                .build();
+    }
+
+    public static LocationRecord toRecord(BlockLocation message) {
+        return LocationRecord.newBuilder()
+                .setObject(message.getObject())
+                .setOffset(message.getOffset())
+                .setSize(message.getSize())
+                .setChecksum(message.getChecksum())
+                .build();
+    }
+
+    public static BlockLocation toMessage(LocationRecord record) {
+        return BlockLocation.newBuilder()
+                .setObject(record.getObject())
+                .setOffset(record.getOffset())
+                .setSize(record.getSize())
+                .setChecksum(record.getChecksum())
+                .build();
+    }
+
+    public static TagRecord toRecord(TagDescriptor message) {
+        return TagRecord.newBuilder()
+                .setName(message.getName())
+                .setVersion(message.getVersion())
+                .setCreateTimeMs(message.getCreateTimeMs())
+                .build();
+    }
+
+    public static TagDescriptor toMessage(TagRecord record) {
+        return TagDescriptor.newBuilder()
+                .setName(record.getName())
+                .setVersion(record.getVersion())
+                .setCreateTimeMs(record.getCreateTimeMs())
+                .build();
+    }
+}
