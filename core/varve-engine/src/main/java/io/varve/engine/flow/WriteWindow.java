@@ -16,6 +16,9 @@ public final class WriteWindow {
 
     private static final int MAX_GROWTH_FACTOR = 64;
 
+    /** Each write needs a connection. Opening thousands would slow all writes of the node, and so need more still. */
+    private static final int MAX_WRITE_COUNT = 256;
+
     private final Environment environment;
     private final long minBytes;
     private volatile @Nullable CompletableFuture<Void> blocker;
@@ -23,6 +26,7 @@ public final class WriteWindow {
     // Guarded by this.
     private long windowBytes;
     private long pendingBytes;
+    private int pendingCount;
 
     /** Below {@code minBytes}, a lower load would not make the store faster. */
     public WriteWindow(long minBytes, Environment environment) {
@@ -48,9 +52,14 @@ public final class WriteWindow {
         return blocker;
     }
 
-    private synchronized long startWrite(long byteCount) {
+    private boolean isFull() {
+return pendingBytes >= windowBytes || pendingCount >= MAX_WRITE_COUNT;
+}
+
+private synchronized long startWrite(long byteCount) {
         pendingBytes += byteCount;
-        if (pendingBytes >= windowBytes && blocker == null) {
+pendingCount++;
+if (isFull() && blocker == null) {
             blocker = new CompletableFuture<>();
         }
         return pendingBytes;
@@ -60,13 +69,14 @@ public final class WriteWindow {
     private synchronized @Nullable CompletableFuture<Void> finishWrite(
             long byteCount, long backlogBytes, long latencyNanos) {
         pendingBytes -= byteCount;
+pendingCount--;
         long estimateBytes = (long) ((double) backlogBytes * TARGET_NANOS / Math.max(1, latencyNanos));
         // A write that was on time shows only a lower bound of the store's rate.
         if (latencyNanos > TARGET_NANOS || estimateBytes > windowBytes) {
             windowBytes = Longs.constrainToRange(estimateBytes, minBytes, MAX_GROWTH_FACTOR * minBytes);
         }
 
-        if (pendingBytes >= windowBytes) {
+        if (isFull()) {
             return null;
         }
         CompletableFuture<Void> ended = blocker;
