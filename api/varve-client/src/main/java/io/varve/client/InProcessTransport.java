@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -10,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 record InProcessTransport(RequestHandler handler) implements Transport {
     @Override
     public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
-        return handler.handle(request);
+        return handler.handle(Requests.limitTimeout(request, timeoutNanos));
     }
 
     @Override

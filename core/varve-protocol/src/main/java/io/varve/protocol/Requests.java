@@ -71,11 +71,26 @@ public final class Requests {
         };
     }
 
+    /** Returns whether {@code request} reads a page of a listing at once. */
+    public static boolean isListing(Request request) {
+        return getKind(request) == Kind.READ
+                && !(request.hasGetSnapshot()
+                        || request.hasGetOutcome()
+                        || request.hasReadBlock()
+                        || request.hasWatch());
+    }
+
     /** Returns how long the caller waits for the response. */
     public static long getTimeoutNanos(Request request) {
         int timeoutMillis = request.getTimeoutMs();
         return TimeUnit.MILLISECONDS.toNanos(
                 timeoutMillis == 0 ? Limits.DEFAULT_TIMEOUT_MILLIS : Integer.toUnsignedLong(timeoutMillis));
+    }
+
+    /** Returns {@code request} with a timeout of at most {@code timeoutNanos}. */
+    public static Request limitTimeout(Request request, long timeoutNanos) {
+        long limitNanos = request.getTimeoutMs() == 0 ? timeoutNanos : Math.min(timeoutNanos, getTimeoutNanos(request));
+        return request.toBuilder().setTimeoutMs(encodeTimeout(limitNanos)).build();
     }
 
     /** Returns the {@code timeout_ms} for {@code timeoutNanos}. It is never zero, which would select the default. */

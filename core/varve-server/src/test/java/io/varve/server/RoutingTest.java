@@ -80,6 +80,11 @@ class RoutingTest {
     }
 
     @Test
+    void anyBlockOfFourMebibytesIsValid() {
+        assertThat(commitUncompressed(generateBytes(4 << 20)).hasReceipt()).isTrue();
+    }
+
+    @Test
     void blockThatCompressesAboveTheLimitIsInvalid() {
         Failure failure = commitUncompressed(generateBytes(5 << 20)).getFailure();
 

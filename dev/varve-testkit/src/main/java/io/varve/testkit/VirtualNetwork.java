@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.FailureCode;
@@ -57,7 +58,7 @@ public final class VirtualNetwork {
         return new Transport() {
             @Override
             public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
-                return new Call(sender, address, request).start(timeoutNanos);
+                return new Call(sender, address, Requests.limitTimeout(request, timeoutNanos)).start(timeoutNanos);
             }
 
             @Override

@@ -46,6 +46,9 @@ final class GarbageScan {
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
+    /** The first test of a version needs seeks, which cost about as much as this many entries. */
+    private static final int NEW_VERSION_WORK_COUNT = 8;
+
     record Entry(Family family, ByteString key, ByteString value) {}
 
     /** {@code continuation} is empty after the last page. */
@@ -186,7 +189,7 @@ final class GarbageScan {
     private boolean isInRetainedVersion(long writtenVersion, Predicate<Lineage> isInVersion) {
         Long version = retention.findCeiling(writtenVersion);
         while (version != null) {
-            workCount++;
+            workCount += lineages.containsKey(version) ? 1 : NEW_VERSION_WORK_COUNT;
             if (isInVersion.test(lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key)))) {
                 return true;
             }

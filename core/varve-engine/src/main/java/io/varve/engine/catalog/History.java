@@ -20,12 +20,18 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Lists the manifests of retained versions. */
 public final class History {
     /** Bounds the manifests that are loaded before a page is cut: those read in reverse, and those read by key. */
     private static final int WINDOW_SIZE = 256;
+
+    /** A window of larger manifests is read again with fewer. */
+    private static final int MAX_WINDOW_BYTES = 2 << 20;
+
+    private static final int WINDOW_DIVISOR = 8;
 
     private History() {}
 
@@ -92,19 +98,27 @@ public final class History {
     }
 
     private static HistoryPage.Builder readRange(IndexView view, String name, ListHistory range) {
-        long scannedVersion = range.getOldestFirst()
-                ? Math.min(range.getMaxVersion(), range.getMinVersion() + WINDOW_SIZE)
-                : range.getMaxVersion();
+        if (!range.getOldestFirst()) {
+            return cutPage(
+                    scanManifests(view, name, range.getMinVersion(), range.getMaxVersion()), range.getLimit(), false);
+        }
+        for (int windowSize = WINDOW_SIZE; ; windowSize /= WINDOW_DIVISOR) {
+            long maxVersion = Math.min(range.getMaxVersion(), range.getMinVersion() + windowSize);
+            AtomicLong byteCount = new AtomicLong();
+            List<ByteString> values = scanManifests(view, name, range.getMinVersion(), maxVersion)
+                    .takeWhile(value -> byteCount.getAndAdd(value.size()) < MAX_WINDOW_BYTES)
+                    .toList();
+            if (byteCount.get() < MAX_WINDOW_BYTES || windowSize == 0) {
+                return cutPage(Lists.reverse(values).stream(), range.getLimit(), maxVersion < range.getMaxVersion());
+            }
+        }
+    }
+
+    /** Returns the manifests of an inclusive range, lazily and newest first. */
+    private static Stream<ByteString> scanManifests(IndexView view, String name, long minVersion, long maxVersion) {
         Cursor cursor = view.scan(
-                Family.MANIFESTS,
-                Versions.encodeKey(name, scannedVersion),
-                Versions.encodeKey(name, range.getMinVersion() - 1));
-        Stream<ByteString> values =
-                Stream.generate(cursor::next).takeWhile(hasEntry -> hasEntry).map(hasEntry -> cursor.getValue());
-        return cutPage(
-                range.getOldestFirst() ? Lists.reverse(values.toList()).stream() : values,
-                range.getLimit(),
-                scannedVersion < range.getMaxVersion());
+                Family.MANIFESTS, Versions.encodeKey(name, maxVersion), Versions.encodeKey(name, minVersion - 1));
+        return Stream.generate(cursor::next).takeWhile(hasEntry -> hasEntry).map(hasEntry -> cursor.getValue());
     }
 
     private static HistoryPage.Builder readVersions(IndexView view, String name, Set<Long> versions, int limit) {

@@ -1,5 +1,6 @@
 package io.varve.engine.flow;
 
+import io.varve.protocol.Limits;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
@@ -15,14 +16,28 @@ public final class RequestMemory {
     /** Allows for the page that a watch gets. All watchers of a database get theirs at once. */
     private static final int WATCH_BYTES = 16 << 10;
 
+    /** Allows for the index pages that a listing holds while it waits for more. */
+    private static final int LISTING_BYTES = 128 << 10;
+
     private RequestMemory() {}
 
     public static long estimateBytes(Request request) {
         long elementCount = request.getCommit().getTablesUnchanged().getTablesCount();
+        long maxContentBytes = 0;
         for (TableChange change : Requests.getChanges(request)) {
             elementCount += 1 + change.getAddedBlocksCount();
+            for (int index = 0; index < change.getAddedBlocksCount(); index++) {
+                maxContentBytes =
+                        Math.max(maxContentBytes, change.getAddedBlocks(index).getUncompressedSize());
+            }
         }
-        return estimateBytes(request.getSerializedSize(), elementCount) + (request.hasWatch() ? WATCH_BYTES : 0);
+        // Checking a block decompresses it. Smaller ones use the pooled buffers of a few threads.
+        long bufferBytes =
+                maxContentBytes > 2L * Limits.MAX_STORED_BLOCK_BYTES && !request.hasInternal() ? maxContentBytes : 0;
+        return estimateBytes(request.getSerializedSize(), elementCount)
+                + bufferBytes
+                + (request.hasWatch() ? WATCH_BYTES : 0)
+                + (Requests.isListing(request) ? LISTING_BYTES : 0);
     }
 
     /** {@code elementCount} counts the nested messages and strings. */

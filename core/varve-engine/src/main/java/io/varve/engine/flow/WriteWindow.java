@@ -53,13 +53,13 @@ public final class WriteWindow {
     }
 
     private boolean isFull() {
-return pendingBytes >= windowBytes || pendingCount >= MAX_WRITE_COUNT;
-}
+        return pendingBytes >= windowBytes || pendingCount >= MAX_WRITE_COUNT;
+    }
 
-private synchronized long startWrite(long byteCount) {
+    private synchronized long startWrite(long byteCount) {
         pendingBytes += byteCount;
-pendingCount++;
-if (isFull() && blocker == null) {
+        pendingCount++;
+        if (isFull() && blocker == null) {
             blocker = new CompletableFuture<>();
         }
         return pendingBytes;
@@ -69,7 +69,7 @@ if (isFull() && blocker == null) {
     private synchronized @Nullable CompletableFuture<Void> finishWrite(
             long byteCount, long backlogBytes, long latencyNanos) {
         pendingBytes -= byteCount;
-pendingCount--;
+        pendingCount--;
         long estimateBytes = (long) ((double) backlogBytes * TARGET_NANOS / Math.max(1, latencyNanos));
         // A write that was on time shows only a lower bound of the store's rate.
         if (latencyNanos > TARGET_NANOS || estimateBytes > windowBytes) {

@@ -15,6 +15,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,21 @@ class FairShareTest {
 
         assertThat(environment.await(expired).getFailure().getOutcomeClass()).isEqualTo(OutcomeClass.NOT_ADMITTED);
         assertThat(environment.await(waiting).getReceipt().getVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void appendWaitsNeitherForThePausesOfALargeCommitNorForItsDurability() {
+        Request.Builder large = leader.uploadBlocks(
+                fixture.newCommit(Collections.nCopies(20_000, "a").toArray(String[]::new)));
+        leader.shard.executeAsLeader(large.build());
+        environment.runFor(Duration.ofMillis(5));
+
+        CompletableFuture<Response> append =
+                leader.shard.executeAsLeader(fixture.newCommit("b").build());
+        environment.runFor(Duration.ofMillis(75));
+
+        assertThat(append)
+                .isCompletedWithValueMatching(response -> response.getReceipt().getFirstBlockId() == 20_001);
     }
 
     /** Sends commits for 250 ms, and then waits for two store round trips. The neighbor sends 500 a second, or none. */

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.HistoryPage;
 import io.varve.protocol.v1.ListTables;
+import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TableDescriptor;
+import io.varve.protocol.v1.Watch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +62,23 @@ class LongHistoryTest {
         }
 
         assertThat(leader.readTable(history.getVersion())).isEqualTo(expected);
+    }
+
+    @Test
+    void pageOfLargeManifestsStartsAtTheOldest() {
+        for (int count = 0; count < 10; count++) {
+            Request.Builder commit = history.newTableCommit(0, Limits.MAX_TABLES_PER_COMMIT, TableChange.newBuilder());
+            commit.getCommitBuilder()
+                    .getChangesBuilderList()
+                    .forEach(change -> change.setTable(change.getTable() + "x".repeat(240)));
+            leader.execute(commit);
+        }
+
+        HistoryPage page = leader.execute(fixture.newRequest().setWatch(Watch.getDefaultInstance()))
+                .getHistoryPage();
+
+        assertThat(page.getManifestsList()).extracting(Manifest::getVersion).startsWith(1L, 2L, 3L);
+        assertThat(page.getHasMore()).isTrue();
     }
 
     @ParameterizedTest

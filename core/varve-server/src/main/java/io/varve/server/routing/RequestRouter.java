@@ -159,9 +159,7 @@ public final class RequestRouter {
     }
 
     private Request limitTimeout(Request request, long deadlineNanos) {
-        return request.toBuilder()
-                .setTimeoutMs(Requests.encodeTimeout(deadlineNanos - environment.nanoTime()))
-                .build();
+        return Requests.limitTimeout(request, deadlineNanos - environment.nanoTime());
     }
 
     private CompletableFuture<Response> sendToLeader(ShardRoute route, Request request) {

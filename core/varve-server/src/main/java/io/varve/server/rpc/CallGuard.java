@@ -55,11 +55,8 @@ final class CallGuard implements ServerInterceptor {
             return deadline == null
                     ? this
                     : new Caller(
-                            request -> handler.handle(request.toBuilder()
-                                    .setTimeoutMs(Requests.encodeTimeout(Math.min(
-                                            Requests.getTimeoutNanos(request),
-                                            deadline.timeRemaining(TimeUnit.NANOSECONDS))))
-                                    .build()),
+                            request -> handler.handle(
+                                    Requests.limitTimeout(request, deadline.timeRemaining(TimeUnit.NANOSECONDS))),
                             denialFinder);
         }
     }

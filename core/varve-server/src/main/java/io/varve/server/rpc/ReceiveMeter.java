@@ -37,11 +37,12 @@ final class ReceiveMeter extends ServerStreamTracer {
     @Override
     public void inboundWireSize(long byteCount) {
         messageBytes += byteCount;
-        // Flow control already bounds a smaller message.
-        if (isClosed || messageBytes <= GrpcSettings.FLOW_CONTROL_WINDOW_BYTES) {
+        if (isClosed || messageBytes <= 2 * GrpcSettings.TARGET_BATCH_BYTES) {
             return;
         }
-        if (pool.tryAddBytes(Stage.REQUESTS, messageBytes - reservedBytes, reservedBytes)) {
+        // Ending a call leaves its other requests uncertain, so an ordinary message may use the last free bytes.
+        long heldBytes = messageBytes <= ReceivedMessage.MAX_BUFFERED_BYTES ? 0 : reservedBytes;
+        if (pool.tryAddBytes(Stage.REQUESTS, messageBytes - reservedBytes, heldBytes)) {
             reservedBytes = messageBytes;
         } else {
             isClosed = true;
