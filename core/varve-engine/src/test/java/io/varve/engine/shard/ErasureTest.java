@@ -234,11 +234,15 @@ class ErasureTest {
         execute(fixture.newRequest()
                 .setCreateTag(CreateTag.newBuilder().setName("tag").setVersion(1)));
         Request.Builder inline = newSecretCommit("inline");
-        inline.getCommitBuilder().getChangesBuilder(0).setMetadata(ByteString.copyFromUtf8(SECRET + "schema"));
+        inline.getCommitBuilder()
+                .getChangesBuilder(0)
+                .setMetadata(ByteString.copyFromUtf8((SECRET + "schema").repeat(500)));
         executeWithNeighbor(inline);
         // The first upload is that of an attempt whose request was lost.
         leader.uploadBlocks(newSecretCommit("uploaded"));
-        executeWithNeighbor(leader.uploadBlocks(newSecretCommit("uploaded")));
+        Request.Builder uploaded = newSecretCommit("uploaded");
+        uploaded.getCommitBuilder().getChangesBuilder(0).setMetadata(ByteString.copyFromUtf8(SECRET + "schema"));
+        executeWithNeighbor(leader.uploadBlocks(uploaded));
         executeWithNeighbor(stageSecret("aborted").newAbort());
         executeWithNeighbor(stageSecret("staged").newCommit(1, SECRET + "staged"));
         for (int index = 0; index < 20; index++) {

@@ -35,7 +35,7 @@ final class RuleMutations {
     void everyRuleHasMutation() throws IOException {
         assertThat(RuleMutation.readMutations())
                 .extracting(RuleMutation::rule)
-                .hasSameElementsAs(IntStream.rangeClosed(1, 14)
+                .hasSameElementsAs(IntStream.rangeClosed(1, 16)
                         .mapToObj(number -> "R" + number)
                         .toList());
     }
