@@ -4,11 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.protocol.Limits;
+import java.util.Comparator;
+import java.util.Locale;
 import java.util.Map;
 import org.apache.arrow.vector.types.pojo.Field;
 
 /** A nullable column. */
 public record Column(String name, ColumnType type) {
+
+    /** Compares names regardless of case. Unlike {@link String#CASE_INSENSITIVE_ORDER}, it distinguishes i from dotless i. */
+    public static final Comparator<String> NAME_ORDER = Comparator.comparing(name -> name.toLowerCase(Locale.ROOT));
 
     public Column {
         int nameBytes = name.getBytes(UTF_8).length;

@@ -14,7 +14,7 @@ public record TableSchema(List<Column> columns) {
     public TableSchema {
         columns = List.copyOf(columns);
         checkArgument(!columns.isEmpty(), "A table needs at least one column");
-        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> names = new TreeSet<>(Column.NAME_ORDER);
         for (Column column : columns) {
             checkArgument(names.add(column.name()), "Column '%s' already exists", column.name());
         }
@@ -32,7 +32,7 @@ public record TableSchema(List<Column> columns) {
     /** Looks up a column regardless of case. */
     public Optional<Column> findColumn(String name) {
         return columns.stream()
-                .filter(column -> column.name().equalsIgnoreCase(name))
+                .filter(column -> Column.NAME_ORDER.compare(column.name(), name) == 0)
                 .findFirst();
     }
 

@@ -101,19 +101,11 @@ class ImportCommandTest extends TableCommandTestBase {
         assertThat(importText("t", "t.csv", "a,b\n" + "1,2\n".repeat(3_000_000) + "1,2,3\n", "--idempotency-key=k")
                         .assertExitCode(1)
                         .stderr())
-                .contains("Line: 3000002");
+                .contains("line 3000002");
         assertThat(importText("t", "t.csv", "Report\na;b\n1;2\n")
                         .assertExitCode(1)
                         .stderr())
                 .contains("--skip-lines");
-        assertThat(importText("t", "t.csv", "a,b,\n" + "1,2,\n".repeat(5000) + "1,2,3\n")
-                        .assertExitCode(1)
-                        .stderr())
-                .contains("no name");
-        assertThat(importText("t", "t.csv", "a,b\n1,2\r\n3,4\n")
-                        .assertExitCode(1)
-                        .stderr())
-                .contains("line endings");
         assertThat(importText("t", "t.csv", "a,A\n1,2\n").assertExitCode(1).stderr())
                 .contains("occurs twice");
         assertThat(importText("t", "t.jsonl", "{\"a\":1}\n{\"a\":}\n")

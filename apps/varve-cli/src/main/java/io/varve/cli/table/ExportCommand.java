@@ -44,6 +44,11 @@ public final class ExportCommand extends ReadCommand {
             description = "Creates or replaces this file once the export is complete.")
     private @Nullable Path file;
 
+    @Option(
+            names = "--exact-text",
+            description = "CSV: adds no apostrophe to text that a spreadsheet would run as a formula, such as =1+1.")
+    private boolean keepsExactText;
+
     @Mixin
     private SnapshotOptions snapshotOptions = new SnapshotOptions();
 
@@ -74,6 +79,7 @@ public final class ExportCommand extends ReadCommand {
                         table,
                         format,
                         output,
+                        keepsExactText,
                         block -> progress.setCompletedBytes(
                                 completedBytes.addAndGet(block.getInfo().getStoredSize())));
             }

@@ -54,6 +54,9 @@ public final class ImportCommand extends TableMutationCommand {
                         .collect(Collectors.joining(", "));
                 CommitResult commit = appender.commit(createWriteOptions("Import " + names));
                 Fields result = describeCommit(commit).add("row_count", appender.getRowCount());
+                if (importer.getBlankRowCount() > 0) {
+                    result.add("skipped_blank_rows", importer.getBlankRowCount());
+                }
                 return schema.isEmpty() && !commit.replayed()
                         ? TableDescribeCommand.addColumns(result, appender.getSchema())
                         : result;

@@ -4,6 +4,7 @@ import io.varve.table.ColumnType;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.function.BiConsumer;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /** What type inference knows about a column's values: their {@link ValueKind} bits, and the digit counts of its numbers. */
@@ -18,6 +19,36 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
                     + "max(strlen(split_part(digits, '.', 2))) AS max_scale";
 
     private static final ColumnType TIME = new ColumnType("TIME");
+
+    /** Codes such as 12E3 look like numbers. Programs write an upper-case exponent with a point or a sign. */
+    private static final String CODE = "\\d+E\\d+|\\d\\d+e\\d+";
+    /** As in DuckDB, a date with slashes starts an inferred timestamp only if the time has seconds. */
+    private static final String SLASHED_MINUTES = "[^:]*/[^:]*:[^:]*";
+
+    /**
+     * Returns a condition that holds for the values that convert to {@code type} exactly, but would have changed the choice of
+     * {@code type} if they had been in the sample.
+     */
+    static String formatContradiction(SourceColumn column, ColumnType type, @Nullable String dateFormat) {
+        String text = column.formatText();
+        char separator = column.hasDecimalComma() ? ',' : '.';
+        String hasExponent = "(contains(%1$s, 'e') OR contains(%1$s, 'E'))".formatted(text);
+        if (type.getArrowType() instanceof ArrowType.Decimal decimal && decimal.getScale() > 0) {
+            return "%s OR %s NOT LIKE '%%%s%s'".formatted(hasExponent, text, separator, "_".repeat(decimal.getScale()));
+        }
+        if (type.equals(ColumnType.BIGINT) || type.getArrowType() instanceof ArrowType.Decimal) {
+            return "%s OR contains(%s, '%s')".formatted(hasExponent, text, separator);
+        }
+        if (type.equals(ColumnType.DOUBLE)) {
+            return hasExponent + " AND " + TextParser.formatMatch(text, CODE);
+        }
+        if (type.equals(ColumnType.DATE)) {
+            return "contains(%s, ':')".formatted(text);
+        }
+        return type.getArrowType() instanceof ArrowType.Timestamp && dateFormat == null
+                ? "contains(%1$s, '/') AND %1$s SIMILAR TO '%2$s'".formatted(text, SLASHED_MINUTES)
+                : "false";
+    }
 
     /** Returns the select list that describes one value of {@code column}. */
     static String formatValueProfile(SourceColumn column, @Nullable String dateFormat) {
@@ -35,20 +66,18 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
                         ValueKind.DECIMAL,
                         ValueKind.INTEGER,
                         exceedsDouble));
-        // Codes such as 12E3 look like numbers. Programs write an upper-case exponent with a point or a sign.
         kind.append(" WHEN %s THEN if(%s, %s, %s | %s)"
                 .formatted(
                         TextParser.formatMatch(number, TextParser.ANY_NUMBER),
-                        TextParser.formatMatch(number, "\\d+E\\d+|\\d\\d+e\\d+"),
+                        TextParser.formatMatch(number, CODE),
                         ValueKind.TEXT,
                         ValueKind.FLOATING,
                         exceedsDouble));
         BiConsumer<ColumnType, Object> addCase = (type, result) ->
                 kind.append(" WHEN %s IS NOT NULL THEN %s".formatted(parser.formatConversion(type), result));
-        // As in DuckDB, a date with slashes starts an inferred timestamp only if the time has seconds.
         if (dateFormat == null) {
             kind.append(
-                    " WHEN %s SIMILAR TO '[^:]*/[^:]*:[^:]*' THEN %s".formatted(column.formatText(), ValueKind.TEXT));
+                    " WHEN %s SIMILAR TO '%s' THEN %s".formatted(column.formatText(), SLASHED_MINUTES, ValueKind.TEXT));
         }
         addCase.accept(
                 ColumnType.DATE,

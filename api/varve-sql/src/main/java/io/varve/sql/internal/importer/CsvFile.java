@@ -1,74 +1,78 @@
 package io.varve.sql.internal.importer;
 
+import static io.varve.sql.internal.importer.NumberSeparators.AMBIGUOUS_POINT;
+import static io.varve.sql.internal.importer.NumberSeparators.DECIMAL_COMMA;
+import static io.varve.sql.internal.importer.NumberSeparators.DECIMAL_POINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import io.varve.sql.internal.query.Exporter;
-import io.varve.sql.internal.query.SqlText;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.varve.sql.internal.query.FormulaEscape;
+import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.TableException;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A CSV file with a header. DuckDB reads it with detection off, because its detection skips lines that do not fit. */
+/** A CSV file with a header. Opening it parses every record, in parallel, and DuckDB reads the resulting {@link CsvCopy}. */
 final class CsvFile implements SourceFile {
-    private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-    private static final int SAMPLE_RECORD_COUNT = 1000;
-    private static final Pattern DECIMAL_COMMA = Pattern.compile("-?(\\d+,(\\d\\d?|\\d{4,})|(0|\\d{4,}),\\d+)");
-    private static final Pattern DECIMAL_POINT = Pattern.compile("-?\\d+\\.(\\d\\d?|\\d{4,})");
+    private static final int MAX_NAME_BYTES = 255;
+    private static final int FIXED_VALUE_BYTES = 8;
 
-    private final Path path;
+    private final CsvRange file;
     private final ImportOptions options;
-    private final char delimiter;
-    private final long headerLine;
-    private final int fieldCount;
-    private final boolean keepsNullRows;
+    private final CsvHeader header;
+    private final List<CsvCopy> copies;
+    /** The {@link NumberSeparators} bits of each column, and of the whole file. */
+    private final int[] columnSeparators;
+
+    private final int fileSeparators;
     private final List<SourceColumn> columns = new ArrayList<>();
 
-    CsvFile(Path path, ImportOptions options) throws IOException {
-        this.path = path;
+    private record Occurrence(long line, String value) {}
+
+    CsvFile(SqlSession session, Path path, ImportOptions options) throws IOException {
+        this(session, path, options, Partition.TARGET_BYTES);
+    }
+
+    /** Each thread parses about {@code rangeBytes} at a time. */
+    CsvFile(SqlSession session, Path path, ImportOptions options, long rangeBytes) throws IOException {
         this.options = options;
-        delimiter = options.delimiter == null ? selectDelimiter() : options.delimiter;
-        List<CsvRecord> sample = readRecords(
-                delimiter, records -> records.limit(SAMPLE_RECORD_COUNT).toList());
-        if (sample.isEmpty()) {
-            throw new TableException("the file is empty; expected a header line");
+        file = CsvRange.ofFile(path);
+        header = CsvHeader.readHeader(file, options);
+        copies = copyRanges(CsvRange.splitFile(path, rangeBytes), Files.createDirectory(session.createTemporaryPath()));
+        columnSeparators = new int[header.names().size()];
+        int columnCount = Math.max(1, CsvHeader.countUsedFields(header.names()));
+        for (CsvCopy copy : copies) {
+            Arrays.setAll(columnSeparators, index -> columnSeparators[index] | copy.separators[index]);
+            columnCount = Math.max(columnCount, copy.usedFieldCount);
         }
-        CsvRecord header = sample.get(0);
-        headerLine = header.getStartingLineNumber();
-        fieldCount = header.getFieldCount();
-        List<String> names = header.getFields().subList(0, countColumns(sample));
-        checkHeader(names);
-        // Spreadsheets save a blank row as delimiters. With one column, an empty line is the only way to write null.
-        // With --null, a row of nulls need not be blank.
-        keepsNullRows = names.size() == 1
-                || !options.nullValues.isEmpty()
-                || startsWithLine(Exporter.formatQuotedHeader(names));
+        for (int position : options.columnNames.keySet()) {
+            if (position < 1 || position > header.names().size()) {
+                throw new TableException("--column-name has the position %s; expected 1 to %s"
+                        .formatted(position, header.names().size()));
+            }
+            columnCount = Math.max(columnCount, position);
+        }
+        fileSeparators = Arrays.stream(columnSeparators).reduce(0, (left, right) -> left | right) & ~AMBIGUOUS_POINT;
         boolean hasDecimalComma = options.decimalSeparator == null
-                ? delimiter == ';' && hasField(sample, DECIMAL_COMMA) && !hasField(sample, DECIMAL_POINT)
+                ? header.delimiter() == ';' && fileSeparators == DECIMAL_COMMA
                 : options.decimalSeparator == ',';
-        for (String name : names) {
-            String value = "c" + columns.size();
+        for (int index = 0; index < columnCount; index++) {
             columns.add(new SourceColumn(
-                    name.isBlank() ? "column" + columns.size() : name.strip(),
-                    value,
+                    selectName(index),
+                    "c" + index,
                     null,
-                    "TRY_CAST(" + value + " AS JSON)",
+                    "TRY_CAST(c" + index + " AS JSON)",
                     hasDecimalComma,
-                    0,
+                    hasAmbiguousNumbers(index) ? ValueKind.NUMERIC : 0,
                     0));
         }
     }
@@ -79,135 +83,146 @@ final class CsvFile implements SourceFile {
     }
 
     @Override
+    public long getBlankRowCount() {
+        return copies.stream().mapToLong(copy -> copy.blankRowCount).sum();
+    }
+
+    @Override
     public String openRelation() {
-        // A larger max_line_size or buffer_size would enlarge each thread's part of the file.
-        String relation =
-                ("read_csv(%s, auto_detect = false, header = true, skip = %s, delim = %s, quote = '\"', escape = '\"', "
-                                + "max_line_size = 8000000, buffer_size = 32000000, "
-                                + "allow_quoted_nulls = false, hive_partitioning = false, compression = 'none', nullstr = %s, columns = {%s})")
-                        .formatted(
-                                SqlText.quoteInputPath(path),
-                                headerLine - 1,
-                                SqlText.quoteString(delimiter),
-                                Stream.concat(Stream.of(""), options.nullValues.stream())
-                                        .map(SqlText::quoteString)
-                                        .toList(),
-                                IntStream.range(0, fieldCount)
-                                        .mapToObj(index -> "c" + index + ": 'VARCHAR'")
-                                        .collect(Collectors.joining(", ")));
-        if (fieldCount > columns.size()) {
-            String unnamed = IntStream.range(columns.size(), fieldCount)
-                    .mapToObj(index -> "c" + index)
-                    .collect(Collectors.joining(", ", "concat(", ")"));
-            relation =
-                    "(FROM %1$s WHERE if(trim(%2$s) = '', true, error('The header has no name for the column of the value ' || %2$s)))"
-                            .formatted(relation, unnamed);
+        return CsvCopy.formatRelation(listChunks().toList(), header.names().size());
+    }
+
+    @Override
+    public List<Partition> listPartitions() {
+        return listChunks()
+                .filter(chunk -> chunk.rowCount() > 0)
+                .map(chunk -> new Partition(
+                        CsvCopy.formatRelation(List.of(chunk), header.names().size()),
+                        chunk.rowCount(),
+                        chunk.sizeBytes() + chunk.rowCount() * columns.size() * FIXED_VALUE_BYTES))
+                .toList();
+    }
+
+    @Override
+    public SourceColumn readAsNumbers(SourceColumn column) throws IOException {
+        if (options.decimalSeparator != null) {
+            String value = NumberSeparators.formatUngrouped(column.value(), options.decimalSeparator);
+            return new SourceColumn(column.name(), value, null, column.json(), column.hasDecimalComma(), 0, 0);
         }
-        return keepsNullRows
-                ? relation
-                : "(FROM %s WHERE %s)"
-                        .formatted(
-                                relation,
-                                columns.stream()
-                                        .map(column -> column.value() + " IS NOT NULL")
-                                        .collect(Collectors.joining(" OR ")));
+        int index = columns.indexOf(column);
+        // In a comma-separated file, such as an export, text like "3,5" does not outweigh a declared type.
+        if (hasAmbiguousNumbers(index) && header.delimiter() != ',') {
+            Occurrence first = findValue(
+                            index,
+                            value -> NumberSeparators.classifyText(value.toCharArray(), 0, value.length())
+                                    == AMBIGUOUS_POINT)
+                    .orElseThrow(() -> new TableException("the file changed during the import"));
+            throw new TableException(
+                    "line %s: '%s' in column '%s' is ambiguous; pass --decimal-separator ',' if its point separates thousands, or --decimal-separator '.'"
+                            .formatted(first.line(), first.value(), column.name()));
+        }
+        return column;
     }
 
     @Override
     public OptionalLong findLine(int columnIndex, String value) throws IOException {
-        return readRecords(
-                delimiter,
-                records -> records.skip(1)
-                        .filter(record -> columnIndex < record.getFieldCount()
-                                && record.getField(columnIndex).equals(value))
-                        .mapToLong(CsvRecord::getStartingLineNumber)
-                        .findFirst());
+        return findValue(columnIndex, value::equals).stream()
+                .mapToLong(Occurrence::line)
+                .findFirst();
     }
 
-    /** Prefers a delimiter that splits the header and the first row alike, and then the one that gives more fields. */
-    private char selectDelimiter() throws IOException {
-        char selected = DELIMITERS.get(0);
-        long bestScore = 1;
-        boolean hasWiderRows = false;
-        for (char candidate : DELIMITERS) {
-            int[] widths = readRecords(
-                    candidate,
-                    records ->
-                            records.limit(10).mapToInt(CsvRecord::getFieldCount).toArray());
-            long score = widths.length == 0 ? 0 : widths[0];
-            if (score > 1 && widths.length > 1 && widths[1] == score) {
-                score += Integer.MAX_VALUE;
-            }
-            if (score > bestScore) {
-                bestScore = score;
-                selected = candidate;
-            }
-            hasWiderRows |= 2 * Arrays.stream(widths).filter(width -> width > 1).count() > widths.length;
-        }
-        if (bestScore == 1 && hasWiderRows) {
-            throw new TableException(
-                    "line %s has one field and later lines have more; pass --skip-lines to skip a title above the header, or --delimiter"
-                            .formatted(options.skippedLineCount + 1));
-        }
-        return selected;
+    private Stream<CsvCopy.Chunk> listChunks() {
+        return copies.stream().flatMap(copy -> copy.chunks.stream());
     }
 
-    /** Ignores the line ending, which version control may have converted. */
-    private boolean startsWithLine(String line) throws IOException {
-        byte[] expected = line.stripTrailing().getBytes(UTF_8);
-        try (InputStream input = Files.newInputStream(path)) {
-            return Arrays.equals(input.readNBytes(expected.length), expected);
+    private List<CsvCopy> copyRanges(List<CsvRange> ranges, Path directory) throws IOException {
+        List<CsvCopy> completed = ranges.parallelStream()
+                .flatMap(range -> {
+                    try {
+                        return Stream.of(
+                                CsvCopy.copyRange(range, header, options, directory.resolve("range" + range.start())));
+                    } catch (TableException e) {
+                        return Stream.empty();
+                    }
+                })
+                .toList();
+        if (completed.size() == ranges.size()) {
+            return completed;
         }
+        // Only a read from the start distinguishes a wrong boundary from an error, and finds the error's line.
+        MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        return List.of(CsvCopy.copyRange(file, header, options, directory.resolve("all")));
     }
 
-    private void checkHeader(List<String> names) {
-        if (names.stream().anyMatch(name -> name.indexOf(0xFFFD) >= 0 || name.indexOf(0) >= 0)) {
-            throw new TableException(
-                    "line " + headerLine + " is not UTF-8 text; pass --encoding, such as windows-1252 or UTF-16");
+    /** Returns whether the column has a number such as 1.500, and the file does not show that its point is a decimal point. */
+    private boolean hasAmbiguousNumbers(int index) {
+        if (options.decimalSeparator != null
+                || (columnSeparators[index] & (AMBIGUOUS_POINT | DECIMAL_POINT)) != AMBIGUOUS_POINT) {
+            return false;
+        }
+        return switch (header.delimiter()) {
+            case ',' -> fileSeparators == DECIMAL_COMMA;
+            case ';' -> fileSeparators != DECIMAL_POINT;
+            default -> (fileSeparators & DECIMAL_COMMA) != 0;
+        };
+    }
+
+    private String selectName(int index) {
+        String text = header.names().get(index);
+        String name = options.columnNames.getOrDefault(
+                index + 1, removeEscape(header.isExportHeader() ? text : text.strip()));
+        String advice = "pass --column-name " + (index + 1) + "=NAME";
+        int nameBytes = name.getBytes(UTF_8).length;
+        if (nameBytes > MAX_NAME_BYTES) {
+            throw new TableException("the name of column %s on line %s has %s bytes, above the limit of %s; %s"
+                    .formatted(index + 1, header.line(), nameBytes, MAX_NAME_BYTES, advice));
+        }
+        if (!name.isBlank()) {
+            return name;
         }
         // Data frame libraries leave the first column, their index, unnamed.
-        for (int index = 1; index < names.size(); index++) {
-            if (names.get(index).isBlank()) {
-                throw new TableException(
-                        "line %s has no name for column %s; name it, or pass --skip-lines to skip lines above the header"
-                                .formatted(headerLine, index + 1));
-            }
+        if (index > 0 && mayBeTitle(index)) {
+            throw new TableException(
+                    "line %s has no name for column %s; %s, or --skip-lines to skip lines above the header"
+                            .formatted(header.line(), index + 1, advice));
         }
+        return "column" + index;
     }
 
-    /** Omits the empty fields that trailing delimiters make. */
-    private int countColumns(List<CsvRecord> sample) {
-        int count = 1;
-        for (CsvRecord record : sample) {
-            for (int index = count; index < Math.min(fieldCount, record.getFieldCount()); index++) {
-                if (!record.getField(index).isBlank()) {
-                    count = index + 1;
+    /** A title has one cell, or lies above a row without numbers that names the column at {@code unnamedIndex}. */
+    private boolean mayBeTitle(int unnamedIndex) {
+        return header.names().stream().filter(name -> !name.isBlank()).count() < 2
+                || header.firstRows().stream()
+                        .filter(row -> unnamedIndex < row.size()
+                                && !row.get(unnamedIndex).isBlank())
+                        .limit(1)
+                        .anyMatch(row -> !CsvHeader.hasNumber(row));
+    }
+
+    private String removeEscape(String text) {
+        return options.keepsExactText
+                ? text
+                : text.substring(FormulaEscape.getEscapeLength(text.toCharArray(), 0, text.length()));
+    }
+
+    private Optional<Occurrence> findValue(int columnIndex, Predicate<String> condition) throws IOException {
+        List<Occurrence> found = new ArrayList<>();
+        file.readRecords(header.line() - 1, header.delimiter(), new CsvRange.RecordHandler() {
+            @Override
+            protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+                if (index == columnIndex && getLine() > header.line()) {
+                    String value = removeEscape(new String(buffer, offset, length));
+                    if (condition.test(value)) {
+                        found.add(new Occurrence(getLine(), value));
+                    }
                 }
             }
-        }
-        return count;
-    }
 
-    private static boolean hasField(List<CsvRecord> records, Pattern pattern) {
-        return records.stream().flatMap(record -> record.getFields().stream()).anyMatch(pattern.asMatchPredicate());
-    }
-
-    /** Passes {@code reader} the records from the header on. Excel may write its delimiter on a line above the header. */
-    private <T> T readRecords(char separator, Function<Stream<CsvRecord>, T> reader) throws IOException {
-        try (BufferedReader text = new BufferedReader(new InputStreamReader(Files.newInputStream(path), UTF_8))) {
-            text.mark(1);
-            if (text.read() != 0xFEFF) {
-                text.reset();
+            @Override
+            protected Boolean buildRecord() {
+                return found.isEmpty();
             }
-            return reader.apply(CsvReader.builder()
-                    .fieldSeparator(separator)
-                    .allowExtraFields(true)
-                    .allowMissingFields(true)
-                    .allowExtraCharsAfterClosingQuote(true)
-                    .ofCsvRecord(text)
-                    .stream()
-                    .dropWhile(record -> record.getStartingLineNumber() <= options.skippedLineCount
-                            || String.join("", record.getFields()).matches("[\\s,;|]*|sep=.?")));
-        }
+        });
+        return found.stream().findFirst();
     }
 }

@@ -43,7 +43,7 @@ public final class ImportOptions {
     @Option(
             names = "--decimal-separator",
             paramLabel = "CHARACTER",
-            description = "CSV: a point or a comma. Default: from the first rows.")
+            description = "CSV: a point or a comma. Default: from the numbers in the file.")
     @Nullable
     Character decimalSeparator;
 
@@ -52,6 +52,17 @@ public final class ImportOptions {
             paramLabel = "TEXT",
             description = "CSV: an unquoted field that means null, such as NA, besides the empty one.")
     List<String> nullValues = new ArrayList<>();
+
+    @Option(
+            names = "--column-name",
+            paramLabel = "POSITION=NAME",
+            description = "CSV: replaces the header's name of the column at this position, counted from 1.")
+    Map<Integer, String> columnNames = new LinkedHashMap<>();
+
+    @Option(
+            names = "--exact-text",
+            description = "CSV: keeps the apostrophe before text such as '=1+1, which export adds.")
+    boolean keepsExactText;
 
     @Option(names = "--skip-lines", paramLabel = "N", description = "CSV: the number of lines above the header.")
     int skippedLineCount;

@@ -21,9 +21,10 @@ import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts files to a table's types, exactly or not at all, and appends their rows. */
 public final class Importer {
@@ -52,6 +53,13 @@ public final class Importer {
                 options.decimalSeparator == null || ".,".indexOf(options.decimalSeparator) >= 0,
                 "--decimal-separator is '%s'; expected '.' or ','",
                 options.decimalSeparator);
+        checkArgument(
+                options.delimiter == null || "\"\r\n".indexOf(options.delimiter) < 0,
+                "--delimiter is a quote or a line break; expected any other character");
+        checkArgument(
+                options.dateFormat == null || options.dateFormat.matches("(?s).*%-?[YyGcx].*"),
+                "--date-format '%s' has no year; expected %Y or %y",
+                options.dateFormat);
         session.execute("SET threads = " + THREAD_COUNT + "; SET memory_limit = '" + MEMORY_LIMIT
                 + "'; SET enable_external_file_cache = false; SET GLOBAL parquet_metadata_cache = true");
         for (String name : fileNames) {
@@ -61,6 +69,13 @@ public final class Importer {
 
     public long getTotalBytes() {
         return files.stream().mapToLong(InputFile::sizeBytes).sum();
+    }
+
+    /** Returns the number of blank CSV records, which are not imported. */
+    public long getBlankRowCount() {
+        return files.stream()
+                .mapToLong(file -> file.source().getBlankRowCount())
+                .sum();
     }
 
     /**
@@ -73,13 +88,13 @@ public final class Importer {
             Optional<TableSchema> tableSchema, Function<TableSchema, TableAppender> appenders, LongConsumer progress)
             throws IOException {
         if (tableSchema.isPresent()) {
-            return appendRows(selectColumns(tableSchema.get()), appenders, progress);
+            return appendRows(selectColumns(tableSchema.get()), name -> true, false, appenders, progress);
         }
         SchemaInference inference = new SchemaInference(session, files, options);
         try {
-            return appendRows(inference.inferSchema(false), appenders, progress);
+            return appendRows(inference.inferSchema(false), inference::isDeclared, true, appenders, progress);
         } catch (RefusedValueException e) {
-            return appendRows(inference.inferSchema(true), appenders, progress);
+            return appendRows(inference.inferSchema(true), inference::isDeclared, false, appenders, progress);
         }
     }
 
@@ -108,8 +123,18 @@ public final class Importer {
                         schema.columns().stream().filter(present::contains).toList());
     }
 
+    /**
+     * Returns an appender that holds all rows in {@code schema}.
+     *
+     * @param isDeclared tests by name whether a column's type is declared, and not inferred
+     * @param isGuess whether the inferred types come from the first rows only
+     */
     private TableAppender appendRows(
-            TableSchema schema, Function<TableSchema, TableAppender> appenders, LongConsumer progress)
+            TableSchema schema,
+            Predicate<String> isDeclared,
+            boolean isGuess,
+            Function<TableSchema, TableAppender> appenders,
+            LongConsumer progress)
             throws IOException {
         TableAppender appender = appenders.apply(schema);
         try {
@@ -118,7 +143,8 @@ public final class Importer {
                 long startBytes = completedBytes;
                 appendFile(
                         file,
-                        schema,
+                        isDeclared,
+                        isGuess,
                         appender,
                         fraction -> progress.accept(startBytes + (long) (fraction * file.sizeBytes())));
                 completedBytes += file.sizeBytes();
@@ -131,12 +157,31 @@ public final class Importer {
         }
     }
 
-    private void appendFile(InputFile file, TableSchema schema, TableAppender appender, DoubleConsumer progress)
+    private void appendFile(
+            InputFile file,
+            Predicate<String> isDeclared,
+            boolean isGuess,
+            TableAppender appender,
+            DoubleConsumer progress)
             throws IOException {
-        List<String> values = IntStream.range(0, schema.columns().size())
-                .mapToObj(index -> formatValue(file, schema.columns().get(index), index))
-                .toList();
+        TableSchema schema = appender.getSchema();
         try {
+            List<String> values = new ArrayList<>();
+            for (Column target : schema.columns()) {
+                SourceColumn source = file.findColumn(target.name()).orElse(null);
+                if (source != null && isDeclared.test(target.name()) && ValueConverter.isNumber(target.type())) {
+                    source = file.source().readAsNumbers(source);
+                }
+                String value = formatValue(source, target, values.size());
+                if (source != null && !isDeclared.test(target.name()) && isGuess) {
+                    value = "if(%s, error('varve_inexact_value:' || '%s:'), %s)"
+                            .formatted(
+                                    ColumnProfile.formatContradiction(source, target.type(), options.dateFormat),
+                                    values.size(),
+                                    value);
+                }
+                values.add(value);
+            }
             new PartitionReader(session, schema, appender::appendImmutableRows)
                     .readRows(file.source(), values, progress);
         } catch (InexactValueException e) {
@@ -146,18 +191,21 @@ public final class Importer {
             if (!inexact.find()) {
                 throw InputFile.describeFailure(file.name(), e);
             }
-            throw describeInexactValue(
-                    file,
-                    schema.columns().get(Integer.parseInt(inexact.group(1))),
-                    new String(HexFormat.of().parseHex(inexact.group(2)), UTF_8));
+            Column column = schema.columns().get(Integer.parseInt(inexact.group(1)));
+            if (isGuess && !isDeclared.test(column.name())) {
+                // The import starts again, so the search for the line would be wasted.
+                throw new RefusedValueException(
+                        "A value of column '" + column.name() + "' contradicts the inferred type");
+            }
+            throw describeInexactValue(file, column, new String(HexFormat.of().parseHex(inexact.group(2)), UTF_8));
         }
     }
 
-    private String formatValue(InputFile file, Column target, int index) {
+    private String formatValue(@Nullable SourceColumn source, Column target, int index) {
         ValueConverter converter = new ValueConverter("'varve_inexact_value:' || '" + index + ":'", options.dateFormat);
-        return file.findColumn(target.name())
-                .map(source -> converter.formatConversion(source, target.type()))
-                .orElse(ValueConverter.formatNull(target.type()));
+        return source == null
+                ? ValueConverter.formatNull(target.type())
+                : converter.formatConversion(source, target.type());
     }
 
     private static RefusedValueException describeInexactValue(InputFile file, Column column, String value)
@@ -169,6 +217,11 @@ public final class Importer {
         String advice = column.type().name().matches("DATE|TIMESTAMP.*")
                 ? "; expected ISO 8601 text, with an offset only for TIMESTAMP WITH TIME ZONE, or --date-format"
                 : "";
+        if (file.source() instanceof CsvFile
+                && ValueConverter.isNumber(column.type())
+                && value.matches("[-\\d.,]*(,\\d+|,\\d+\\.\\d+|\\.\\d{3})")) {
+            advice = "; for a decimal comma or thousands separators, pass --decimal-separator";
+        }
         return new RefusedValueException(
                 "Cannot import '%s': %scolumn '%s' has the type %s, which cannot hold '%s' exactly%s"
                         .formatted(

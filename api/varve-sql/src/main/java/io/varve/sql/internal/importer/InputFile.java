@@ -1,11 +1,13 @@
 package io.varve.sql.internal.importer;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
 import io.varve.sql.internal.query.FileFormat;
 import io.varve.sql.internal.query.SqlSession;
+import io.varve.table.Column;
 import io.varve.table.TableException;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -23,6 +25,8 @@ import java.util.zip.GZIPInputStream;
 
 /** A file of an import, by the name that the user gave. */
 record InputFile(String name, long sizeBytes, SourceFile source) {
+    private static final Set<Integer> UTF_16_BYTE_ORDER_MARKS = Set.of(0xFEFF, 0xFFFE);
+
     static InputFile open(SqlSession session, String name, ImportOptions options) throws IOException {
         FileFormat format = Optional.ofNullable(options.format)
                 .or(() -> FileFormat.fromFileName(name.replaceFirst("\\.gz$", "")))
@@ -34,18 +38,26 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
                 name);
         try {
             Path path = prepareFile(session, name, format.isBinary() ? UTF_8 : options.encoding);
-            checkUncompressed(path);
+            int prefix = readPrefix(path);
+            if (prefix == GZIPInputStream.GZIP_MAGIC) {
+                throw new TableException(
+                        "the input is gzip-compressed; decompress it, or pass a file name that ends in .gz");
+            }
+            if (!format.isBinary() && UTF_16_BYTE_ORDER_MARKS.contains(prefix)) {
+                path = prepareFile(session, path.toString(), UTF_16);
+            }
             SourceFile source = switch (format) {
-                case CSV -> new CsvFile(path, options);
+                case CSV -> new CsvFile(session, path, options);
                 case JSON, JSONL -> new JsonFile(session, path);
                 case PARQUET -> new ParquetFile(session, path);
                 case ARROW -> new ArrowFile(session, path);
             };
-            Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            Set<String> names = new TreeSet<>(Column.NAME_ORDER);
             for (SourceColumn column : source.getColumns()) {
                 if (!names.add(column.name())) {
                     throw new TableException("the column name '" + column.name()
-                            + "' occurs twice; names must differ in more than case");
+                            + "' occurs twice; names must differ in more than case"
+                            + (format == FileFormat.CSV ? ". Pass --column-name " + (names.size() + 1) + "=NAME" : ""));
                 }
             }
             return new InputFile(name, Files.size(path), source);
@@ -59,19 +71,14 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
         Throwable cause = Throwables.getRootCause(error);
         String message = String.valueOf((error instanceof TableException ? error : cause).getMessage())
                 .replaceFirst("(?s)\\s*(Possible (fixes|[sS]olution)|\\n\\s*file = |\\nLINE \\d).*", "")
-                .replaceFirst("(Original Line: .{200}).+", "$1...")
                 .replaceFirst("Source: REDACTED [^;]*; ", "");
         if (cause instanceof CharacterCodingException) {
             message = "the text is not valid in the encoding that --encoding names";
-        } else if (message.contains("not RFC 4180")) {
-            message = "the file mixes LF and CRLF line endings, or has a quote that RFC 4180 does not allow";
         } else if (message.contains("\"maximum_object_size\"")) {
             message = "a JSON object exceeds the limit of 16 MiB";
         } else if (message.contains("Malformed JSON in file")) {
             // The path and the position are those of a JsonChunk.
             message = message.replaceFirst(".* in line \\d+: ", "invalid JSON: ");
-        } else if (message.contains("Invalid unicode")) {
-            message += "\nPass --encoding, such as --encoding windows-1252";
         }
         // DuckDB appends the stack trace of a failed Arrow reader to its message.
         return new TableException("Cannot import '" + name + "': " + message.replaceFirst("(?s)\n\tat .*", ""), error);
@@ -79,16 +86,14 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
 
     Optional<SourceColumn> findColumn(String columnName) {
         return source.getColumns().stream()
-                .filter(column -> column.name().equalsIgnoreCase(columnName))
+                .filter(column -> Column.NAME_ORDER.compare(column.name(), columnName) == 0)
                 .findFirst();
     }
 
-    private static void checkUncompressed(Path path) throws IOException {
+    /** Returns the first two bytes as a little-endian number, which is negative for a shorter file. */
+    private static int readPrefix(Path path) throws IOException {
         try (InputStream input = Files.newInputStream(path)) {
-            if ((input.read() | (input.read() << Byte.SIZE)) == GZIPInputStream.GZIP_MAGIC) {
-                throw new TableException(
-                        "the input is gzip-compressed; decompress it, or pass a file name that ends in .gz");
-            }
+            return input.read() | (input.read() << Byte.SIZE);
         }
     }
 

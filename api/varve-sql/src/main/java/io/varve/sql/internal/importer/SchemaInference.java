@@ -23,13 +23,13 @@ final class SchemaInference {
     private final List<InputFile> files;
     private final ImportOptions options;
     private final List<String> names = new ArrayList<>();
-    private final Map<String, ColumnType> declaredTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, ColumnType> declaredTypes = new TreeMap<>(Column.NAME_ORDER);
 
     SchemaInference(SqlSession session, List<InputFile> files, ImportOptions options) {
         this.session = session;
         this.files = files;
         this.options = options;
-        Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> distinctNames = new TreeSet<>(Column.NAME_ORDER);
         for (InputFile file : files) {
             file.source().getColumns().stream()
                     .map(SourceColumn::name)
@@ -51,9 +51,14 @@ final class SchemaInference {
         }
     }
 
+    /** Returns whether the type of the column {@code name} comes from an option or a file's schema, and not from its values. */
+    boolean isDeclared(String name) {
+        return declaredTypes.containsKey(name);
+    }
+
     /** Without {@code readsAllRows} the result is a guess from the first rows, which the import verifies. */
     TableSchema inferSchema(boolean readsAllRows) {
-        Map<String, ColumnProfile> profiles = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, ColumnProfile> profiles = new TreeMap<>(Column.NAME_ORDER);
         List<String> undeclared =
                 names.stream().filter(name -> !declaredTypes.containsKey(name)).toList();
         for (InputFile file : files) {

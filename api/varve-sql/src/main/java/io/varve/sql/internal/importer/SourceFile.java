@@ -28,6 +28,16 @@ interface SourceFile {
         return List.of();
     }
 
+    /** Returns the number of records that are blank, and therefore not among the rows. */
+    default long getBlankRowCount() {
+        return 0;
+    }
+
+    /** Returns {@code column} as the source of a column whose numeric type is declared, and not inferred. */
+    default SourceColumn readAsNumbers(SourceColumn column) throws IOException {
+        return column;
+    }
+
     /** Returns the first line on which the column at {@code columnIndex} has {@code value}, if the format has lines. */
     default OptionalLong findLine(int columnIndex, String value) throws IOException {
         return OptionalLong.empty();

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.varve.sql.internal.query.SqlText;
 import io.varve.table.ColumnType;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
     static final String ANY_NUMBER = POSITIONAL_NUMBER + "([eE][-+]?\\d+)?|(?i:nan|-?inf(inity)?)";
     private static final String DATE = "\\d{4}(-\\d\\d-|/\\d\\d/)\\d\\d";
     private static final String OFFSET = "(Z| UTC|[-+]\\d\\d(:?\\d\\d)?)";
+    private static final Pattern UNSEPARATED_FORMAT = Pattern.compile("(?=.*%[Yymd]%[Yymd])(%[YymdHMS]|[^%])*");
 
     String formatConversion(ColumnType type) {
         String text = column.formatText();
@@ -97,8 +99,15 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
             return iso;
         }
         String parsed = "try_strptime(%s, %s)".formatted(text, SqlText.quoteString(dateFormat));
-        return "coalesce(%s, %s)"
-                .formatted(formatIf(formatCast(parsed, type) + " = " + parsed, formatCast(parsed, type)), iso);
+        // strptime reads words such as 'epoch' as the year 1900, and lets %Y match fewer than four digits.
+        String isExact =
+                "TRY(%s = %s) AND regexp_matches(%s, '\\d') AND (year(%2$s) >= 1000 OR contains(%3$s, lpad(year(%2$s)::VARCHAR, 4, '0')))"
+                        .formatted(formatCast(parsed, type), parsed, text);
+        if (UNSEPARATED_FORMAT.matcher(dateFormat).matches()) {
+            // Without separators, a short field takes digits of the next: 271225 would be 2712-02-05.
+            isExact += " AND strftime(%s, %s) = trim(%s)".formatted(parsed, SqlText.quoteString(dateFormat), text);
+        }
+        return "coalesce(%s, %s)".formatted(formatIf(isExact, formatCast(parsed, type)), iso);
     }
 
     private static String formatTimePattern(int fractionDigitCount, boolean requiresSeconds) {

@@ -115,7 +115,7 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
                 .formatted(value, target, type);
     }
 
-    private static boolean isNumber(ColumnType type) {
+    static boolean isNumber(ColumnType type) {
         return EnumSet.of(Kind.INTEGER, Kind.DECIMAL, Kind.FLOATING_POINT).contains(type.getKind());
     }
 }

@@ -3,7 +3,6 @@ package io.varve.sql.internal.query;
 import com.google.common.collect.Iterables;
 import io.varve.table.Column;
 import io.varve.table.RowBlock;
-import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import java.nio.file.Path;
@@ -15,13 +14,17 @@ import java.util.stream.Collectors;
 /** Writes all rows of a table to a file, in order. */
 public final class Exporter {
     private static final String RAW_LINES = "FORMAT csv, HEADER false, QUOTE '', ESCAPE ''";
-    private static final String NULL_ROW_ERROR = "varve_null_row";
 
     private Exporter() {}
 
     /** {@code listener} receives each block when it is first read. */
     public static void exportTable(
-            SqlSession session, TableSnapshot table, FileFormat format, Path file, Consumer<RowBlock> listener) {
+            SqlSession session,
+            TableSnapshot table,
+            FileFormat format,
+            Path file,
+            boolean keepsExactText,
+            Consumer<RowBlock> listener) {
         session.restrictAccess(file);
         AtomicLong maxReadBlockId = new AtomicLong(-1);
         RowSource rows = RowSource.ofBlocks(Iterables.transform(table.scanBlocks(List.of()), block -> {
@@ -33,7 +36,8 @@ public final class Exporter {
         }));
         session.createView("source", table.getSchema(), rows, 0);
         switch (format) {
-            case CSV -> writeCsvFile(session, table.getSchema(), file);
+            case CSV ->
+                CsvExporter.exportRows(session, "source", table.getSchema().columns(), file, keepsExactText);
             case JSON ->
                 copyRows(
                         session,
@@ -43,38 +47,6 @@ public final class Exporter {
             case JSONL -> copyRows(session, formatJsonObject(table.getSchema()), file, RAW_LINES);
             case PARQUET -> writeParquetFile(session, table.getSchema().columns(), file);
             case ARROW -> ArrowExporter.exportRows(session, table.getSchema(), rows, file);
-        }
-    }
-
-    /** Returns the header line that marks a CSV file whose lines of only commas are rows of nulls, and not blank rows. */
-    public static String formatQuotedHeader(List<String> columnNames) {
-        return columnNames.stream().map(SqlText::quoteName).collect(Collectors.joining(",", "", "\n"));
-    }
-
-    /** Starts again with a quoted header at the first row in which every value is null. */
-    private static void writeCsvFile(SqlSession session, TableSchema schema, Path file) {
-        List<String> names = schema.columns().stream().map(Column::name).toList();
-        String values = schema.columns().stream()
-                .map(column -> ValueSql.ofColumn(column).formatText() + " AS " + SqlText.quoteName(column.name()))
-                .collect(Collectors.joining(", "));
-        String isNullRow =
-                names.stream().map(name -> SqlText.quoteName(name) + " IS NULL").collect(Collectors.joining(" AND "));
-        try {
-            copyQuery(
-                    session,
-                    "SELECT %s FROM source WHERE if(%s, error('%s'), true)"
-                            .formatted(values, isNullRow, NULL_ROW_ERROR),
-                    file,
-                    "FORMAT csv, HEADER");
-        } catch (TableException e) {
-            if (!String.valueOf(e.getMessage()).contains(NULL_ROW_ERROR)) {
-                throw e;
-            }
-            copyRows(
-                    session,
-                    values,
-                    file,
-                    "FORMAT csv, HEADER false, SUFFIX '\n', PREFIX " + SqlText.quoteString(formatQuotedHeader(names)));
         }
     }
 
