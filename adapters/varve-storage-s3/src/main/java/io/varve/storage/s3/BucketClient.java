@@ -30,10 +30,18 @@ final class BucketClient implements AutoCloseable {
 
     /** Sends the request that {@code factory} builds on an event loop, at most once. */
     CompletableFuture<HttpReply> sendRequest(Function<S3Requests, S3Requests.Unsigned> factory) {
+        return sendRequest(false, factory);
+    }
+
+    CompletableFuture<HttpReply> sendPut(Function<S3Requests, S3Requests.Unsigned> factory) {
+        return sendRequest(true, factory);
+    }
+
+    private CompletableFuture<HttpReply> sendRequest(boolean isPut, Function<S3Requests, S3Requests.Unsigned> factory) {
         return signingCredentials
                 .getCredentials()
                 .thenCompose(credentials -> transport.sendRequest(
-                        () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
+                        isPut, () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
                 .thenApply(response -> {
                     // S3 reports revoked or expired credentials with either status.
                     if (response.status() == 400 || response.status() == 403) {
@@ -45,8 +53,8 @@ final class BucketClient implements AutoCloseable {
 
     private CompletableFuture<CredentialCache.Lease> createSession() {
         return identity.getCredentials()
-                .thenCompose(credentials ->
-                        transport.sendRequest(() -> signer.signRequest(requests.createSession(), credentials, false)))
+                .thenCompose(credentials -> transport.sendRequest(
+                        false, () -> signer.signRequest(requests.createSession(), credentials, false)))
                 .thenApply(response -> new CredentialCache.Lease(
                         S3Responses.parseSession(response), SESSION_RENEWAL_DELAY, SESSION_LIFETIME))
                 .exceptionally(failure -> {

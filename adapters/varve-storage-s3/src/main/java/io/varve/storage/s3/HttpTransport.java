@@ -43,11 +43,15 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An HTTP/1.1 client for one server. A request takes an idle connection or opens one, so it never waits for another
- * request, and it is sent at most once. journal/s3-client.md compares it with the SDK's clients.
+ * An HTTP/1.1 client for one server. A request takes an idle connection or opens one, and it is sent at most once.
+ * journal/s3-client.md compares it with the SDK's clients.
  */
 final class HttpTransport implements AutoCloseable {
     private static final int MAX_REQUESTS_IN_FLIGHT = 8192;
+
+    /** For puts, and again for all other requests, so that a backlog of reads cannot delay the log. */
+    private static final int MAX_ACTIVE_CONNECTIONS = 1024;
+
     private static final int MAX_EVENT_LOOPS = 4;
     private static final int BACKLOG_TASK_COUNT = 4;
 
@@ -61,6 +65,8 @@ final class HttpTransport implements AutoCloseable {
             Executors.newFixedThreadPool(MAX_EVENT_LOOPS, new DefaultThreadFactory("varve-s3-worker", true));
     private final List<ConnectionPool> pools = new ArrayList<>();
     private final Set<HttpExchange> exchanges = ConcurrentHashMap.newKeySet();
+    private final ConcurrencyLimiter putLimiter = new ConcurrencyLimiter(MAX_ACTIVE_CONNECTIONS);
+    private final ConcurrencyLimiter otherLimiter = new ConcurrencyLimiter(MAX_ACTIVE_CONNECTIONS);
 
     HttpTransport(URI url, Duration requestTimeout) {
         boolean secure = url.getScheme().equals("https");
@@ -87,7 +93,7 @@ final class HttpTransport implements AutoCloseable {
     }
 
     /** Sends the request that {@code requestFactory} builds on an event loop, which keeps signing off the caller's thread. */
-    CompletableFuture<HttpReply> sendRequest(Supplier<FullHttpRequest> requestFactory) {
+    CompletableFuture<HttpReply> sendRequest(boolean isPut, Supplier<FullHttpRequest> requestFactory) {
         ConnectionPool pool = selectPool();
         HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop);
         // An event loop accepts tasks until its shutdown has finished.
@@ -103,7 +109,12 @@ final class HttpTransport implements AutoCloseable {
         CompletableFuture<HttpReply> reply =
                 exchange.getReply().whenComplete((result, failure) -> exchanges.remove(exchange));
         try {
-            pool.eventLoop.execute(() -> pool.startExchange(exchange));
+            pool.eventLoop.execute(() -> {
+                exchange.startTimeout(requestTimeout);
+                (isPut ? putLimiter : otherLimiter)
+                        .submitRequest(
+                                exchange.getReply(), () -> pool.eventLoop.execute(() -> pool.startExchange(exchange)));
+            });
         } catch (RejectedExecutionException e) {
             exchange.failRequest("the store is closed", e);
         }
@@ -151,7 +162,6 @@ final class HttpTransport implements AutoCloseable {
         }
 
         void startExchange(HttpExchange exchange) {
-            exchange.startTimeout(requestTimeout);
             HttpConnection connection = takeIdleConnection();
             if (connection != null) {
                 connection.sendRequest(exchange);

@@ -57,7 +57,7 @@ final class S3ObjectStore implements InspectableStore {
     private CompletableFuture<WriteResult> putObject(
             String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
         StoreKeys.checkKey(key);
-        return client.sendRequest(requests -> requests.createPut(key, conditionHeader, conditionValue, bytes))
+        return client.sendPut(requests -> requests.createPut(key, conditionHeader, conditionValue, bytes))
                 .thenApply(S3Responses::parsePut)
                 .exceptionally(failure -> StorageException.wrapFailure("S3 write of " + key, failure)
                         .toWriteResult());

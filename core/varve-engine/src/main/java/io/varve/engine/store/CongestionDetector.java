@@ -37,6 +37,11 @@ final class CongestionDetector {
         return isLargeWrite(request) && score >= MAX_SCORE / 2 ? lastSlowNanos : 0;
     }
 
+    /** Returns a value from 0 to 1, which is reached where {@link #getQueueingNanos} becomes positive. */
+    synchronized double getPressure(HedgePolicy.RequestClass request) {
+        return isLargeWrite(request) ? Math.min(1, 2.0 * score / MAX_SCORE) : 0;
+    }
+
     private static boolean isLargeWrite(HedgePolicy.RequestClass request) {
         return request.isWrite() && request.byteCount() >= MIN_WRITE_BYTES;
     }

@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -23,8 +24,6 @@ public final class HedgePolicy {
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final double MAX_CREDIT = 1000;
-    private static final double THROTTLED_READ_COST = 10;
     private static final int CONFLICT_SAMPLE_COUNT = 32;
 
     /** While the store refuses overlapping writes, one hedge in this many is still sent, to notice a change. */
@@ -41,16 +40,14 @@ public final class HedgePolicy {
     /** The share of first read-backs that should miss. Each miss of a bulk write costs a hedge and its bytes. */
     private static final double READ_BACK_MISS_SHARE = 0.21;
 
+    private static final int MAX_READ_BACK_COUNT = 4;
     private static final double MIN_READ_BACK_FACTOR = 0.1;
     private static final double MAX_READ_BACK_FACTOR = 2;
     private static final double READ_BACK_FACTOR_STEP = 0.05;
 
-    private final CongestionDetector congestion = new CongestionDetector();
+    private final SpeculationBudget budget;
     private final List<LatencyWindow> readLatencies = newWindows();
     private final List<LatencyWindow> writeLatencies = newWindows();
-
-    /** The number of hedges that may start. Only completed operations add to it, so an outage stops hedging. */
-    private double credit = MAX_CREDIT;
 
     /** For each priority, the delay of a write's first read-back, as a multiple of the median latency of its size. */
     private final Map<Priority, Double> readBackFactors = new EnumMap<>(Priority.class);
@@ -63,8 +60,13 @@ public final class HedgePolicy {
     private int previousSegmentCount;
     private double segmentBytesPerSecond;
 
-    HedgePolicy(long nowNanos) {
-        windowStartNanos = nowNanos;
+    HedgePolicy(LongSupplier clockNanos) {
+        budget = new SpeculationBudget(clockNanos);
+        windowStartNanos = clockNanos.getAsLong();
+    }
+
+    public SpeculationBudget getBudget() {
+        return budget;
     }
 
     /** Returns the median latency of a small write. */
@@ -125,13 +127,15 @@ public final class HedgePolicy {
     /** Returns the delay of a write's first {@link ReadBack}, or 0 if it gets none. */
     synchronized long getReadBackDelayNanos(RequestClass request) {
         long medianNanos = getWindow(request).getQuantileNanos(0.5);
-        if (!request.priority().isCritical()
-                || medianNanos <= MIN_HEDGE_DELAY_NANOS
-                || credit < 0
-                || congestion.getQueueingNanos(request) > 0) {
+        if (!request.priority().isCritical() || medianNanos <= MIN_HEDGE_DELAY_NANOS) {
             return 0;
         }
         return (long) (medianNanos * getReadBackFactor(request.priority()));
+    }
+
+    int getReadBackCount(RequestClass request) {
+        return (int) Math.round(
+                MAX_READ_BACK_COUNT * Math.min(budget.getShare(request), budget.getShare(RequestClass.SMALL_READ)));
     }
 
     /** Records the result of a first read-back. The delay converges to that of {@link #READ_BACK_MISS_SHARE}. */
@@ -152,22 +156,10 @@ public final class HedgePolicy {
         return timeoutNanos << Math.min(Math.max(0, attemptCount - request.priority().copyCount - 1), 3);
     }
 
-    synchronized boolean tryAcquireHedge(boolean isOverlappingWrite) {
+    synchronized boolean tryAcquireHedge(RequestClass request, boolean isOverlappingWrite) {
         boolean isConflicting = isOverlappingWrite && !acceptsOverlappingWrites();
-        if (credit < 1 || (isConflicting && ++conflictingHedgeCount % CONFLICT_PROBE_INTERVAL != 0)) {
-            return false;
-        }
-        credit--;
-        return true;
-    }
-
-    synchronized void recordCompletion(RequestClass request) {
-        credit = Math.min(MAX_CREDIT, credit + request.priority().copyCount - 1 + request.priority().hedgeShare);
-    }
-
-    /** Reads have a quota of their own, so only many throttled reads stop the hedging of writes too. */
-    synchronized void recordThrottling(RequestClass request) {
-        credit = request.isWrite() ? -MAX_CREDIT : Math.max(-MAX_CREDIT, credit - THROTTLED_READ_COST);
+        return (!isConflicting || ++conflictingHedgeCount % CONFLICT_PROBE_INTERVAL == 0)
+                && budget.tryAcquireHedge(request);
     }
 
     /** Records whether a write that overlapped another one to its key was refused for that reason. */
@@ -177,12 +169,7 @@ public final class HedgePolicy {
 
     void recordLatency(RequestClass request, long latencyNanos) {
         getWindow(request).addSample(latencyNanos);
-        congestion.recordLatency(request, latencyNanos);
-    }
-
-    /** Returns the age below which an unanswered attempt is not repeated, whatever the other delays are. */
-    long getMinRepeatAgeNanos(RequestClass request) {
-        return 3 * congestion.getQueueingNanos(request);
+        budget.recordReply(request, latencyNanos);
     }
 
     private LatencyWindow getWindow(RequestClass request) {
@@ -197,5 +184,7 @@ public final class HedgePolicy {
     }
 
     /** The properties of a request that decide its expected latency and its hedging. */
-    record RequestClass(boolean isWrite, int byteCount, Priority priority) {}
+    record RequestClass(boolean isWrite, int byteCount, Priority priority) {
+        static final RequestClass SMALL_READ = new RequestClass(false, 0, Priority.FOREGROUND);
+    }
 }

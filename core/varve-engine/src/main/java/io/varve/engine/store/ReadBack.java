@@ -9,7 +9,6 @@ import java.util.function.Supplier;
  * See journal/write-policy.md. Confined to the operation's event loop.
  */
 final class ReadBack {
-    private static final int MAX_READ_COUNT = 4;
 
     /** The first interval between reads is the median latency of a small write divided by this. Later ones are longer. */
     private static final int READS_PER_WRITE_LATENCY = 4;
@@ -18,6 +17,7 @@ final class ReadBack {
     private final Supplier<CompletableFuture<Boolean>> read;
     private long delayNanos = -1;
     private long lastAttemptNanos;
+    private int maxReadCount;
 
     /** {@code read} completes {@code operation} if it can, and returns whether any write has taken effect. */
     ReadBack(StoreOperation<?> operation, Supplier<CompletableFuture<Boolean>> read) {
@@ -30,7 +30,9 @@ final class ReadBack {
         lastAttemptNanos = startNanos;
         if (delayNanos < 0) {
             delayNanos = operation.client.getHedgePolicy().getReadBackDelayNanos(operation.requestClass);
-            if (delayNanos > 0) {
+            maxReadCount =
+                    delayNanos == 0 ? 0 : operation.client.getHedgePolicy().getReadBackCount(operation.requestClass);
+            if (maxReadCount > 0) {
                 operation.client.getEventLoop().schedule(delayNanos, () -> startRead(0));
             }
         }
@@ -45,7 +47,7 @@ final class ReadBack {
         long startNanos = client.getEnvironment().nanoTime();
         // A failed read is ignored: the attempts settle the write without it.
         read.get().thenAccept(isVisible -> handleResult(index, startNanos, isVisible));
-        if (index + 1 < MAX_READ_COUNT) {
+        if (index + 1 < maxReadCount) {
             long intervalNanos = (index + 1) * client.getHedgePolicy().getWriteLatencyNanos() / READS_PER_WRITE_LATENCY;
             client.getEventLoop().schedule(intervalNanos, () -> startRead(index + 1));
         }

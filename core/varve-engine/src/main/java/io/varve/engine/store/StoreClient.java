@@ -37,7 +37,7 @@ public final class StoreClient implements AutoCloseable {
     private volatile boolean isClosed;
 
     public StoreClient(ObjectStore store, ObjectFormat format, Environment environment) {
-        this(store, format, environment, environment.newEventLoop(), new HedgePolicy(environment.nanoTime()), null);
+        this(store, format, environment, environment.newEventLoop(), new HedgePolicy(environment::nanoTime), null);
     }
 
     private StoreClient(
@@ -196,6 +196,10 @@ public final class StoreClient implements AutoCloseable {
 
     public HedgePolicy getHedgePolicy() {
         return hedgePolicy;
+    }
+
+    public SpeculationBudget getSpeculationBudget() {
+        return hedgePolicy.getBudget();
     }
 
     public RetryBudget getRetryBudget() {

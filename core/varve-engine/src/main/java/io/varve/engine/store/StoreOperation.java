@@ -27,6 +27,10 @@ abstract class StoreOperation<T> {
     private int failureCount;
     private int throttledCount;
     private long lastAttemptNanos;
+
+    /** When the reply that is being handled arrived. Its wait for the event loop is not the store's latency. */
+    private long replyNanos;
+
     private @Nullable StorageException storageError;
 
     StoreOperation(StoreClient client, HedgePolicy.RequestClass requestClass) {
@@ -54,15 +58,26 @@ abstract class StoreOperation<T> {
 
     /** Passes the reply to {@code handler} on the event loop. A failed reply or handler fails the attempt. */
     final <R> void awaitReply(CompletableFuture<R> reply, Consumer<R> handler) {
-        reply.thenAcceptAsync(handler, client.getEventLoop()).exceptionally(error -> {
-            client.getEventLoop().execute(() -> failAttempt(Futures.unwrapCause(error)));
-            return null;
-        });
+        reply.thenCompose(value -> {
+                    long arrivalNanos = client.getEnvironment().nanoTime();
+                    return CompletableFuture.runAsync(
+                            () -> {
+                                replyNanos = arrivalNanos;
+                                client.getSpeculationBudget()
+                                        .recordSchedulingDelay(
+                                                client.getEnvironment().nanoTime() - arrivalNanos);
+                                handler.accept(value);
+                            },
+                            client.getEventLoop());
+                })
+                .exceptionally(error -> {
+                    client.getEventLoop().execute(() -> failAttempt(Futures.unwrapCause(error)));
+                    return null;
+                });
     }
 
     final void recordLatency(long startNanos) {
-        client.getHedgePolicy()
-                .recordLatency(requestClass, client.getEnvironment().nanoTime() - startNanos);
+        client.getHedgePolicy().recordLatency(requestClass, replyNanos - startNanos);
     }
 
     /** Returns whether one more attempt would write a key that has an unanswered write. */
@@ -77,7 +92,7 @@ abstract class StoreOperation<T> {
     final void completeOperation(T value) {
         timer.cancel();
         if (result.complete(value)) {
-            client.getHedgePolicy().recordCompletion(requestClass);
+            client.getSpeculationBudget().recordCompletion(requestClass);
             client.getRetryBudget().recordSuccess();
         }
     }
@@ -88,7 +103,7 @@ abstract class StoreOperation<T> {
             storageError = exception;
             if (exception.getFailureReason() == WriteResult.Reason.THROTTLED) {
                 throttledCount++;
-                client.getHedgePolicy().recordThrottling(requestClass);
+                client.getSpeculationBudget().recordThrottling(requestClass);
             }
         }
         if (result.isDone() || failureCount < attemptCount) {
@@ -124,7 +139,7 @@ abstract class StoreOperation<T> {
         }
         long nowNanos = client.getEnvironment().nanoTime();
         if (attemptCount > failureCount
-                && nowNanos - lastAttemptNanos < client.getHedgePolicy().getMinRepeatAgeNanos(requestClass)) {
+                && nowNanos - lastAttemptNanos < client.getSpeculationBudget().getMinRepeatAgeNanos(requestClass)) {
             setTimer(CONGESTION_CHECK_NANOS, this::startAttempt);
             return;
         }
@@ -150,7 +165,7 @@ abstract class StoreOperation<T> {
 
     /** Starts one more attempt if the hedge budget allows it. */
     final boolean tryStartHedge() {
-        boolean isAllowed = client.getHedgePolicy().tryAcquireHedge(isNextAttemptOverlappingWrite());
+        boolean isAllowed = client.getHedgePolicy().tryAcquireHedge(requestClass, isNextAttemptOverlappingWrite());
         if (isAllowed) {
             startAttempt();
         }

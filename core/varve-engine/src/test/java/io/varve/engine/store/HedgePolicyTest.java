@@ -18,7 +18,7 @@ class HedgePolicyTest {
         "400, 512, CRITICAL_BULK"
     })
     void sendsFewerCopiesAsTheNodeWritesMore(int segmentsPerSecond, int segmentKib, Priority expected) {
-        HedgePolicy policy = new HedgePolicy(0);
+        HedgePolicy policy = new HedgePolicy(() -> 0);
         long intervalNanos = TimeUnit.SECONDS.toNanos(1) / segmentsPerSecond;
 
         List<Priority> priorities = IntStream.range(0, 3 * segmentsPerSecond)

@@ -1,5 +1,6 @@
 package io.varve.server.routing;
 
+import io.varve.engine.store.SpeculationBudget;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.EventLoop;
@@ -17,12 +18,14 @@ import java.util.function.Supplier;
 final class HedgedRead {
     private static final long BUSY_SOURCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final SpeculationBudget budget;
     private final Supplier<CompletableFuture<Response>> fallback;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private final CompletableFuture<Response> fallbackResponse = new CompletableFuture<>();
     private final AtomicBoolean isFallbackStarted = new AtomicBoolean();
 
-    HedgedRead(Supplier<CompletableFuture<Response>> fallback) {
+    HedgedRead(SpeculationBudget budget, Supplier<CompletableFuture<Response>> fallback) {
+        this.budget = budget;
         this.fallback = fallback;
     }
 
@@ -38,8 +41,7 @@ final class HedgedRead {
             BooleanSupplier isSourceResponsive) {
         Cancellable timer = eventLoop.schedule(hedgeDelayNanos, () -> {
             if (isSourceResponsive.getAsBoolean()) {
-                Cancellable extendedTimer = eventLoop.schedule(BUSY_SOURCE_DELAY_NANOS, this::startFallback);
-                result.thenRun(extendedTimer::cancel);
+                scheduleSpeculativeFallback(eventLoop);
             } else {
                 startFallback();
             }
@@ -54,6 +56,18 @@ final class HedgedRead {
             }
         });
         return result;
+    }
+
+    /** The first source works, so the fallback is speculative. If that source stops, its request fails. */
+    private void scheduleSpeculativeFallback(EventLoop eventLoop) {
+        Cancellable timer = eventLoop.schedule(BUSY_SOURCE_DELAY_NANOS, () -> {
+            if (isFallbackStarted.get() || budget.tryAcquireReplicaRead()) {
+                startFallback();
+            } else {
+                scheduleSpeculativeFallback(eventLoop);
+            }
+        });
+        result.thenRun(timer::cancel);
     }
 
     private void startFallback() {

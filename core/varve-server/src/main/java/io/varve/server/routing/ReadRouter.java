@@ -2,6 +2,7 @@ package io.varve.server.routing;
 
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardStatus;
+import io.varve.engine.store.SpeculationBudget;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
@@ -25,8 +26,10 @@ final class ReadRouter {
 
     private final EventLoop eventLoop;
     private final LeaderCaller leaderCaller;
+    private final SpeculationBudget budget;
 
-    ReadRouter(EventLoop eventLoop, LeaderCaller leaderCaller) {
+    ReadRouter(EventLoop eventLoop, LeaderCaller leaderCaller, SpeculationBudget budget) {
+        this.budget = budget;
         this.eventLoop = eventLoop;
         this.leaderCaller = leaderCaller;
     }
@@ -36,7 +39,7 @@ final class ReadRouter {
         if (destination.isLocal()) {
             return readLocally(route, request);
         }
-        HedgedRead read = new HedgedRead(() -> readUntilLeaderChange(route, destination, request));
+        HedgedRead read = new HedgedRead(budget, () -> readUntilLeaderChange(route, destination, request));
         CompletableFuture<Response> response = leaderCaller.sendAttempt(route, destination, request);
         return route.getReadFallback().isLeaderUnresponsive()
                 ? read.awaitResponse(response, eventLoop, 0, () -> false)
@@ -48,7 +51,7 @@ final class ReadRouter {
         Shard shard = route.getShard();
         // During its own takeover a node has no leader to wait for.
         long delayNanos = shard.getStatus().isLeader() ? LOCAL_HEDGE_DELAY_NANOS : 0;
-        return new HedgedRead(() -> shard.readAsStandby(request))
+        return new HedgedRead(budget, () -> shard.readAsStandby(request))
                 .awaitResponse(
                         shard.executeAsLeader(request),
                         eventLoop,
@@ -93,7 +96,7 @@ final class ReadRouter {
         if (address.isEmpty()) {
             return route.getShard().readAsStandby(request);
         }
-        HedgedRead read = new HedgedRead(() -> route.getShard().readAsStandby(request));
+        HedgedRead read = new HedgedRead(budget, () -> route.getShard().readAsStandby(request));
         return awaitRemoteResponse(
                 read, address, request, leaderCaller.readFromStandby(address, request), STANDBY_HEDGE_DELAY_NANOS);
     }

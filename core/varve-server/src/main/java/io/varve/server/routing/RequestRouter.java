@@ -52,7 +52,7 @@ public final class RequestRouter {
         memoryPool = context.memoryPool();
         EventLoop eventLoop = environment.newEventLoop();
         leaderCaller = new LeaderCaller(environment, transport);
-        readRouter = new ReadRouter(eventLoop, leaderCaller);
+        readRouter = new ReadRouter(eventLoop, leaderCaller, context.store().getSpeculationBudget());
         storeFailureReporter = new StoreFailureReporter(context.store());
         blockStore = new BlockStore(context.store());
         uploadWindow = new WriteWindow(MIN_UPLOAD_WINDOW_BYTES, environment);
