@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** The uncompressed blocks of one batch. */
 final class BatchBuilder {
@@ -21,7 +22,7 @@ final class BatchBuilder {
 
     /** One block, whose array no one else changes. */
     @SuppressWarnings("ArrayRecordComponent")
-    record RawBlock(String table, byte[] content, ByteString metadata) {}
+    record RawBlock(String table, byte[] content, ByteString metadata, UnaryOperator<byte[]> compressor) {}
 
     private final List<RawBlock> blocks = new ArrayList<>();
     private long contentBytes;
@@ -52,7 +53,7 @@ final class BatchBuilder {
         Map<String, TableChange.Builder> changes = new LinkedHashMap<>();
         for (RawBlock block : blocks) {
             NewBlock.Builder encoded = includesData
-                    ? BlockCodec.compressBlock(block.content())
+                    ? BlockCodec.compressBlock(block.content(), block.compressor())
                     : NewBlock.newBuilder().setContentHash(BlockCodec.hashContent(block.content()));
             changes.computeIfAbsent(
                             block.table(), table -> TableChange.newBuilder().setTable(table))

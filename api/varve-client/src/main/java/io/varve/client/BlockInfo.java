@@ -1,7 +1,9 @@
 package io.varve.client;
 
 import io.varve.protocol.v1.BlockDescriptor;
+import io.varve.protocol.v1.StoredRange;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /** A block without its content. */
 public final class BlockInfo {
@@ -36,6 +38,11 @@ public final class BlockInfo {
     /** Returns a copy of the block's metadata, which is empty if none was set. */
     public byte[] getMetadata() {
         return descriptor.getMetadata().toByteArray();
+    }
+
+    /** Returns the part of the stored bytes that locates the others, if the block can be read in parts. */
+    public Optional<StoredRange> getHeadRange() {
+        return descriptor.hasHead() ? Optional.of(descriptor.getHead()) : Optional.empty();
     }
 
     @Override

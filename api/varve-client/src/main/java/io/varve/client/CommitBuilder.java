@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Collects changes to any number of tables, and commits them atomically as one version. A table is created when a
@@ -43,7 +44,13 @@ public final class CommitBuilder {
 
     /** Appends a block with opaque {@code metadata} that listings return, such as a row count. */
     public CommitBuilder addBlock(String table, byte[] content, byte[] metadata) {
-        return addCompressedBlock(table, BlockCodec.compressBlock(content).setMetadata(ByteString.copyFrom(metadata)));
+        return addBlock(table, content, metadata, BlockCodec::compressContent);
+    }
+
+    /** Appends a block in the stored form that {@code compressor} returns, such as a zstd frame of a higher level. */
+    public CommitBuilder addBlock(String table, byte[] content, byte[] metadata, UnaryOperator<byte[]> compressor) {
+        return addCompressedBlock(
+                table, BlockCodec.compressBlock(content, compressor).setMetadata(ByteString.copyFrom(metadata)));
     }
 
     /** Creates {@code table} if it does not exist, even if the commit adds nothing to it. */

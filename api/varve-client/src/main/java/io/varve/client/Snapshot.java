@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import com.google.protobuf.ByteString;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListTables;
@@ -7,7 +8,9 @@ import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SnapshotDescriptor;
+import io.varve.protocol.v1.StoredRange;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -105,6 +108,16 @@ public final class Snapshot {
                 .toFuture();
     }
 
+    /** Returns the concatenated {@code ranges} of a block's stored bytes, which the node verifies against their checksums. */
+    public CompletableFuture<ByteString> fetchRangesAsync(String table, BlockInfo block, List<StoredRange> ranges) {
+        int size = ranges.stream().mapToInt(StoredRange::getSize).sum();
+        Request.Builder request = Request.newBuilder()
+                .setReadBlock(newBlockRead(table, block.getId(), size).addAllRanges(ranges));
+        return database.startRead(
+                        request, response -> response.getBlockContent().getData())
+                .toFuture();
+    }
+
     /** Reads all blocks of {@code table} in id order, at most 8,192 blocks or 512 MiB ahead of the consumer. */
     public Iterable<Block> scanBlocks(String table) {
         return scanBlocks(table, listBlocks(table));
@@ -129,12 +142,17 @@ public final class Snapshot {
     }
 
     private <T> Call<T> startReadBlock(String table, long blockId, int maxStoredSize, Function<Response, T> decoder) {
-        ReadBlock.Builder read = ReadBlock.newBuilder()
+        return database.startRead(
+                Request.newBuilder().setReadBlock(newBlockRead(table, blockId, maxStoredSize)), decoder);
+    }
+
+    private ReadBlock.Builder newBlockRead(String table, long blockId, int maxStoredSize) {
+        return ReadBlock.newBuilder()
                 .setVersion(version)
                 .setTable(table)
                 .setBlockId(blockId)
-                .setMaxStoredSize(maxStoredSize);
-        return database.startRead(Request.newBuilder().setReadBlock(read), decoder);
+                .setMaxStoredSize(maxStoredSize)
+                .setAcceptsSections(true);
     }
 
     private static byte[] decodeContent(Response response) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
@@ -109,7 +110,12 @@ public final class Transaction implements AutoCloseable {
 
     /** Like {@link #stageBlock(String, byte[], byte[])}, but makes no copy. The caller must never change {@code content}. */
     public void stageImmutableBlock(String table, byte[] content, byte[] metadata) {
-        startStage(table, content, metadata).awaitResult();
+        stageImmutableBlock(table, content, metadata, BlockCodec::compressContent);
+    }
+
+    /** Stages a block in the stored form that {@code compressor} returns on a background thread. */
+    public void stageImmutableBlock(String table, byte[] content, byte[] metadata, UnaryOperator<byte[]> compressor) {
+        startStage(table, content, metadata, compressor).awaitResult();
     }
 
     public CompletableFuture<Void> stageBlockAsync(String table, byte[] content) {
@@ -118,7 +124,8 @@ public final class Transaction implements AutoCloseable {
 
     /** Appends the block at once. Memory is bounded if the caller awaits the future before it stages the next. */
     public CompletableFuture<Void> stageBlockAsync(String table, byte[] content, byte[] metadata) {
-        return startStage(table, content.clone(), metadata).toFuture();
+        return startStage(table, content.clone(), metadata, BlockCodec::compressContent)
+                .toFuture();
     }
 
     /** Sends the buffered blocks as one batch, without waiting until they are durable. Full batches end by themselves. */
@@ -207,9 +214,9 @@ public final class Transaction implements AutoCloseable {
         startAbort().awaitQuietly(CLOSE_TIMEOUT);
     }
 
-    private Call<Void> startStage(String table, byte[] content, byte[] metadata) {
+    private Call<Void> startStage(String table, byte[] content, byte[] metadata, UnaryOperator<byte[]> compressor) {
         BatchBuilder.RawBlock block =
-                new BatchBuilder.RawBlock(requireNonNull(table), content, ByteString.copyFrom(metadata));
+                new BatchBuilder.RawBlock(requireNonNull(table), content, ByteString.copyFrom(metadata), compressor);
         StagingPipeline current;
         synchronized (this) {
             current = getOpenPipeline();

@@ -28,6 +28,7 @@ final class ArrowBlock {
     private static final int MAX_ROW_COUNT = 1 << 24;
 
     private final Map<String, ArrowArray> columns = new LinkedHashMap<>();
+    private final List<Integer> columnOffsets = new ArrayList<>();
     private final RecordBatch batch = new RecordBatch();
     private final ByteBuffer body;
     private int bufferEnd;
@@ -57,6 +58,7 @@ final class ArrowBlock {
                 MAX_ROW_COUNT);
         body = content.slice(content.position(), Math.toIntExact(message.bodyLength()));
         for (Field field : schema.getFields()) {
+            columnOffsets.add(content.position() + ((bufferEnd + 7) & -8));
             ArrowArray array = readArray(field);
             checkArgument(
                     array.length() == batch.length(),
@@ -71,6 +73,7 @@ final class ArrowBlock {
         }
         checkArgument(!columns.isEmpty(), "the record batch has no column");
         content.position(content.position() + body.limit());
+        columnOffsets.add(content.position());
         checkArgument(
                 !content.hasRemaining() || (ArrowMessages.readMessageSize(content) == 0 && !content.hasRemaining()),
                 "the content continues after its first record batch; expected one batch");
@@ -85,6 +88,11 @@ final class ArrowBlock {
         return columns;
     }
 
+    /** Returns the offset in the content at which each column starts, and then the end of the last. */
+    List<Integer> getColumnOffsets() {
+        return columnOffsets;
+    }
+
     private ArrowArray readArray(Field field) {
         FieldNode node = batch.nodes(Objects.checkIndex(nodeCount++, batch.nodesLength()));
         Objects.checkFromToIndex(0, node.nullCount(), node.length());
@@ -93,8 +101,8 @@ final class ArrowBlock {
             Buffer buffer = batch.buffers(Objects.checkIndex(bufferCount++, batch.buffersLength()));
             // Overlapping buffers would let a small block expand without bound.
             checkArgument(
-                    buffer.length() == 0 || buffer.offset() >= bufferEnd,
-                    "the buffers of the record batch overlap or are out of order");
+                    buffer.length() == 0 || (buffer.offset() >= bufferEnd && buffer.offset() % 8 == 0),
+                    "the buffers of the record batch overlap, or are out of order or unaligned");
             int start = buffer.length() == 0 ? bufferEnd : Math.toIntExact(buffer.offset());
             buffers.add(body.slice(start, Math.toIntExact(buffer.length())).order(ByteOrder.LITTLE_ENDIAN));
             bufferEnd = start + (int) buffer.length();

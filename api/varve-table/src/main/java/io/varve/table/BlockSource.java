@@ -1,9 +1,8 @@
 package io.varve.table;
 
 import io.varve.client.BlockInfo;
-import io.varve.client.RejectedException;
-import io.varve.client.StoredBlock;
 import io.varve.protocol.BufferPool;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
@@ -13,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** The content of one block, which stays compressed except just before and during a read. Thread-safe. */
 final class BlockSource {
     private final BlockInfo info;
-    private final CompletableFuture<StoredBlock> stored;
-    private final AtomicReference<@Nullable CompletableFuture<byte[]>> prefetched = new AtomicReference<>();
+    private final CompletableFuture<ColumnFetch.FetchedContent> stored;
+    private final AtomicReference<@Nullable CompletableFuture<ByteBuffer>> prefetched = new AtomicReference<>();
 
-    BlockSource(BlockInfo info, CompletableFuture<StoredBlock> stored) {
+    BlockSource(BlockInfo info, CompletableFuture<ColumnFetch.FetchedContent> stored) {
         this.info = info;
         this.stored = stored;
     }
@@ -30,9 +29,9 @@ final class BlockSource {
         prefetched.set(stored.thenApplyAsync(this::decompressContent, ForkJoinPool.commonPool()));
     }
 
-    /** Returns an array that starts with the content. The caller releases it to the {@link BufferPool}. */
-    byte[] acquireContent() {
-        CompletableFuture<byte[]> content = prefetched.getAndSet(null);
+    /** The caller releases the array of the result to the {@link BufferPool}. */
+    ByteBuffer acquireContent() {
+        CompletableFuture<ByteBuffer> content = prefetched.getAndSet(null);
         try {
             return content == null ? decompressContent(stored.join()) : content.join();
         } catch (CompletionException e) {
@@ -40,14 +39,8 @@ final class BlockSource {
         }
     }
 
-    private byte[] decompressContent(StoredBlock block) {
+    private ByteBuffer decompressContent(ColumnFetch.FetchedContent fetched) {
         byte[] buffer = BufferPool.acquireBuffer(info.getUncompressedSize());
-        try {
-            block.decompressInto(buffer);
-        } catch (RejectedException e) {
-            // The node has verified the stored bytes, so the block was already invalid when it was committed.
-            throw new IllegalArgumentException(e.getMessage(), e);
-        }
-        return buffer;
+        return ByteBuffer.wrap(buffer, 0, fetched.decompressInto(buffer));
     }
 }

@@ -29,14 +29,18 @@ final class PendingBlocks implements AutoCloseable {
             onlyBlock = null;
             addBlock(first.table(), first.block());
         }
-        transaction.stageImmutableBlock(table, block.content, block.metadata);
+        transaction.stageImmutableBlock(table, block.content, block.metadata, BlockSections::compressContent);
     }
 
     CommitBuilder newCommit() {
         CommitBuilder commit = transaction == null ? database.newCommit() : transaction.newCommit();
         return onlyBlock == null
                 ? commit
-                : commit.addBlock(onlyBlock.table(), onlyBlock.block().content, onlyBlock.block().metadata);
+                : commit.addBlock(
+                        onlyBlock.table(),
+                        onlyBlock.block().content,
+                        onlyBlock.block().metadata,
+                        BlockSections::compressContent);
     }
 
     /** Discards the blocks unless they are committed. */

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.client.BlockInfo;
 import io.varve.protocol.BufferPool;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -19,10 +21,12 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 public final class RowBlock {
     private final String table;
     private final StoredSchema schema;
+    private final Set<String> scannedNames;
     private final BlockSource source;
     private final BlockStatistics statistics;
 
-    RowBlock(String table, StoredSchema schema, BlockSource source) {
+    RowBlock(String table, StoredSchema schema, Set<String> scannedNames, BlockSource source) {
+        this.scannedNames = scannedNames;
         this.table = table;
         this.schema = schema;
         this.source = source;
@@ -54,8 +58,15 @@ public final class RowBlock {
         return decodeRows(columns, allocator, /* isSparse= */ true);
     }
 
-    private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, boolean isSparse) {
+    @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
+private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, boolean isSparse) {
         for (Column column : columns) {
+            checkArgument(
+                    scannedNames.contains(column.name())
+                            || schema.getStoredColumns(column.name()).isEmpty(),
+                    "Column '%s' is not one of the scanned columns %s",
+                    column.name(),
+                    scannedNames);
             ColumnType type =
                     schema.schema().findColumn(column.name()).orElse(column).type();
             checkArgument(
@@ -65,9 +76,12 @@ public final class RowBlock {
                     type,
                     column.type());
         }
+        if (columns.isEmpty()) {
+            return new VectorSchemaRoot(List.of(), List.of(), getRowCount());
+        }
         try {
-            byte[] content = source.acquireContent();
-            ArrowBlock block = ArrowBlock.parseContent(content, getInfo().getUncompressedSize());
+            ByteBuffer content = source.acquireContent();
+            ArrowBlock block = ArrowBlock.parseContent(content.array(), content.limit());
             statistics.checkRowCount(block);
             VectorSchemaRoot rows = readColumns(
                     block,
@@ -76,7 +90,7 @@ public final class RowBlock {
                     column -> isSparse
                             && column.type().isNested()
                             && findStoredColumn(block, column).isEmpty());
-            BufferPool.releaseBuffer(content);
+            BufferPool.releaseBuffer(content.array());
             return rows;
         } catch (IllegalArgumentException | InexactValueException e) {
             throw describeInvalidBlock(table, getInfo(), e);

@@ -6,6 +6,9 @@ import io.varve.client.Snapshot;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches and decompresses blocks in parallel, ahead of the consumer, and returns them in order. */
@@ -19,13 +22,21 @@ final class TableScan extends AbstractIterator<RowBlock> {
     private final Snapshot snapshot;
     private final String table;
     private final StoredSchema schema;
+    private final Set<String> columnNames;
+    private final Set<String> storedNames;
     private final Iterator<BlockInfo> blocks;
     private final Queue<BlockSource> fetches = new ArrayDeque<>();
     private final Queue<BlockSource> decompressions = new ArrayDeque<>();
     private long storedBytes;
     private long uncompressedBytes;
 
-    TableScan(Snapshot snapshot, String table, StoredSchema schema, Iterator<BlockInfo> blocks) {
+    TableScan(
+            Snapshot snapshot, String table, StoredSchema schema, Set<String> columnNames, Iterator<BlockInfo> blocks) {
+        this.columnNames = columnNames;
+        storedNames = columnNames.stream()
+                .flatMap(name -> schema.getStoredColumns(name).stream())
+                .map(Column::name)
+                .collect(Collectors.toSet());
         this.schema = schema;
         this.snapshot = snapshot;
         this.table = table;
@@ -38,12 +49,14 @@ final class TableScan extends AbstractIterator<RowBlock> {
                 && storedBytes < MAX_STORED_BYTES
                 && blocks.hasNext()) {
             BlockInfo block = blocks.next();
-            fetches.add(new BlockSource(block, snapshot.fetchBlockAsync(table, block)));
+            fetches.add(new BlockSource(block, startFetch(block)));
             storedBytes += block.getStoredSize();
         }
         while (uncompressedBytes < MAX_UNCOMPRESSED_BYTES && !fetches.isEmpty()) {
             BlockSource block = fetches.remove();
-            block.decompressAhead();
+            if (!columnNames.isEmpty()) {
+                block.decompressAhead();
+            }
             decompressions.add(block);
             uncompressedBytes += block.getInfo().getUncompressedSize();
         }
@@ -53,6 +66,16 @@ final class TableScan extends AbstractIterator<RowBlock> {
         }
         storedBytes -= block.getInfo().getStoredSize();
         uncompressedBytes -= block.getInfo().getUncompressedSize();
-        return new RowBlock(table, schema, block);
+        return new RowBlock(table, schema, columnNames, block);
+    }
+
+    private CompletableFuture<ColumnFetch.FetchedContent> startFetch(BlockInfo block) {
+        if (columnNames.isEmpty()) {
+            return CompletableFuture.completedFuture(content -> 0);
+        }
+        ColumnFetch fetch = new ColumnFetch(snapshot, table, block);
+        return columnNames.size() == schema.schema().columns().size()
+                ? fetch.fetchBlock()
+                : fetch.fetchColumns(storedNames);
     }
 }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A typed table in one version. It is thread-safe and holds no resources. */
 public final class TableSnapshot {
@@ -76,6 +77,11 @@ public final class TableSnapshot {
         return readBlocks(listBlocks(ranges));
     }
 
+    /** Like {@link #scanBlocks(List)}, but fetches only {@code columns}. Without any, it fetches no block. */
+    public Iterable<RowBlock> scanBlocks(List<ColumnRange> ranges, List<Column> columns) {
+        return readBlocks(listBlocks(ranges), columns);
+    }
+
     Iterable<BlockInfo> listBlocks(List<ColumnRange> ranges) {
         return Iterables.filter(
                 snapshot.listBlocks(getName()),
@@ -91,7 +97,14 @@ public final class TableSnapshot {
     }
 
     Iterable<RowBlock> readBlocks(Iterable<BlockInfo> blocks) {
-        return () -> new TableScan(snapshot, getName(), schema, blocks.iterator());
+        return readBlocks(blocks, getSchema().columns());
+    }
+
+    Iterable<RowBlock> readBlocks(Iterable<BlockInfo> blocks, List<Column> columns) {
+        Set<String> names = columns.stream()
+                .map(column -> getSchema().getColumn(column.name()).name())
+                .collect(Collectors.toSet());
+        return () -> new TableScan(snapshot, getName(), schema, names, blocks.iterator());
     }
 
     /** Throws {@link TableException} unless the table has every column of {@code expected}, with its type. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.varve.protocol.SectionedFrame;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -94,6 +95,13 @@ public final class TableValidator {
             return type;
         });
         return hashes;
+    }
+
+    /** Checks that a scan can fetch single columns of {@code frame}, if it has sections. */
+    public static void checkFrame(ByteString frame, byte[] content, int size) {
+        if (SectionedFrame.isSectioned(frame)) {
+            BlockSections.checkSections(new SectionedFrame(frame), ArrowBlock.parseContent(content, size));
+        }
     }
 
     /** Returns a hash of the name and type of each column that a new block may have. */

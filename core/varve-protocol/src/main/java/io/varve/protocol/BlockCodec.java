@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses, hashes and verifies block content. */
@@ -44,12 +45,37 @@ public final class BlockCodec {
 
     /** Returns a block with the compressed form, hash and size of {@code content}. */
     public static NewBlock.Builder compressBlock(byte[] content) {
-        byte[] compressed = useContext(context -> context.compressContent(content));
+        return compressBlock(content, BlockCodec::compressContent);
+    }
+
+    /** {@code compressor} returns a zstd frame or a {@link SectionedFrame}. */
+    public static NewBlock.Builder compressBlock(byte[] content, UnaryOperator<byte[]> compressor) {
+        byte[] compressed = compressor.apply(content);
         return NewBlock.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(compressed))
                 .setContentHash(hashContent(content))
                 .setUncompressedSize(content.length)
                 .setVerified(true);
+    }
+
+    /** Returns one zstd frame. */
+    public static byte[] compressContent(byte[] content) {
+        return compressBytes(content, 0, content.length);
+    }
+
+    static byte[] compressBytes(byte[] bytes, int offset, int size) {
+        return useContext(context -> context.compressBytes(bytes, offset, size));
+    }
+
+    /** Returns the number of bytes that it wrote to the start of {@code output}. */
+    static int decompressBytes(ByteBuffer frame, ByteBuffer output) {
+        return useContext(context -> context.decompressor.decompressByteArray(
+                output.array(),
+                output.arrayOffset(),
+                output.limit(),
+                frame.array(),
+                frame.arrayOffset(),
+                frame.limit()));
     }
 
     /** Returns the uncompressed bytes, or throws {@link IllegalArgumentException} unless they match the hash. */
@@ -108,16 +134,19 @@ public final class BlockCodec {
     /** Like {@link #decompressContent}, but writes to the start of {@code target}. */
     public static void decompressFrame(
             String subject, ByteString frame, int size, ByteString contentHash, byte[] target) {
-        byte[] input = BufferPool.acquireBuffer(frame.size());
-        frame.copyTo(input, 0);
-        int actualSize;
-        try {
-            actualSize = useContext(
-                    context -> context.decompressor.decompressByteArray(target, 0, size, input, 0, frame.size()));
-        } catch (ZstdException e) {
-            throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
+        int actualSize = size;
+        if (SectionedFrame.isSectioned(frame)) {
+            new SectionedFrame(frame).decodeContent(target, size);
+        } else {
+            byte[] input = BufferPool.acquireBuffer(frame.size());
+            frame.copyTo(input, 0);
+            try {
+                actualSize = decompressBytes(ByteBuffer.wrap(input, 0, frame.size()), ByteBuffer.wrap(target, 0, size));
+            } catch (ZstdException e) {
+                throw new IllegalArgumentException(subject + " is not a zstd frame of " + size + " bytes", e);
+            }
+            BufferPool.releaseBuffer(input);
         }
-        BufferPool.releaseBuffer(input);
         checkArgument(
                 actualSize == size
                         && encodeHash(Hashing.xxh3_128().hashBytesTo128Bits(target, 0, size))
@@ -182,13 +211,14 @@ public final class BlockCodec {
         final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
         private final byte[] output = new byte[(int) Zstd.compressBound(MAX_BUFFERED_CONTENT_BYTES)];
 
-        byte[] compressContent(byte[] content) {
-            if (content.length <= MAX_BUFFERED_CONTENT_BYTES) {
-                return Arrays.copyOf(output, compressor.compress(output, content));
+        byte[] compressBytes(byte[] bytes, int offset, int size) {
+            boolean isLarge = size > MAX_BUFFERED_CONTENT_BYTES;
+            byte[] buffer = isLarge ? BufferPool.acquireBuffer(Math.toIntExact(Zstd.compressBound(size))) : output;
+            byte[] compressed =
+                    Arrays.copyOf(buffer, compressor.compressByteArray(buffer, 0, buffer.length, bytes, offset, size));
+            if (isLarge) {
+                BufferPool.releaseBuffer(buffer);
             }
-            byte[] buffer = BufferPool.acquireBuffer(Math.toIntExact(Zstd.compressBound(content.length)));
-            byte[] compressed = Arrays.copyOf(buffer, compressor.compress(buffer, content));
-            BufferPool.releaseBuffer(buffer);
             return compressed;
         }
     }

@@ -107,7 +107,7 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                     "Operation " + request.getOperationCase() + " requires a node; a store reader is read-only");
         }
         Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
-        return blockReader.resolveRead(shard, request.getDatabase(), read.get(), read);
+        return blockReader.resolveRead(shard, request, read.get(), read);
     }
 
     private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {

@@ -30,6 +30,9 @@ public final class BlockStore {
     /** Releasing or checking one block reads the index entry of its object, which lists all of them. */
     private static final int MAX_BLOCKS_PER_OBJECT = 1000;
 
+    /** Transferring this many bytes costs less than another request. */
+    private static final int MAX_GAP_BYTES = 16 << 10;
+
     private final StoreClient store;
     private final RangeCoalescer coalescer;
 
@@ -60,6 +63,22 @@ public final class BlockStore {
     /** Reads and verifies the stored bytes of a block. */
     public CompletableFuture<ByteString> readBlock(int shard, BlockLocation location) {
         return coalescer.readBlock(ShardLayout.getShardPrefix(shard) + location.getObject(), location);
+    }
+
+    /** Returns the concatenation of {@code parts}, which are ascending ranges of one block. */
+    public CompletableFuture<ByteString> readParts(int shard, List<BlockLocation> parts) {
+        String key = ShardLayout.getShardPrefix(shard) + parts.get(0).getObject();
+        CompletableFuture<ByteString> result = CompletableFuture.completedFuture(ByteString.EMPTY);
+        for (int start = 0, end = 1; end <= parts.size(); end++) {
+            if (end == parts.size()
+                    || parts.get(end).getOffset() - RangeCoalescer.getEndOffset(parts.get(end - 1)) > MAX_GAP_BYTES) {
+                result = result.thenCombine(
+                        readRange(key, parts.subList(start, end)),
+                        (prefix, next) -> prefix.concat(ByteString.copyFrom(next)));
+                start = end;
+            }
+        }
+        return result;
     }
 
     private CompletableFuture<List<ByteString>> readRange(String key, List<BlockLocation> locations) {

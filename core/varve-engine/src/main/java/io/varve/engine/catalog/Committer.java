@@ -210,6 +210,9 @@ public final class Committer {
                 .setUncompressedSize(block.getUncompressedSize())
                 .setStoredSize(location.getSize())
                 .setMetadata(block.getMetadata());
+        if (block.hasHead()) {
+            descriptor.setHead(block.getHead());
+        }
         Blocks.LIVE_BLOCKS.put(
                 decision.getBatch(),
                 Keys.append(tableKey, blockId),

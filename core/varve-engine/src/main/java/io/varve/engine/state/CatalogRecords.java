@@ -103,20 +103,25 @@ public final class CatalogRecords {
                 .setAddedVersion(message.getAddedVersion())
                 .setContentHash(message.getContentHash())
                 .setUncompressedSize(message.getUncompressedSize())
+                .setHeadSize(message.getHead().getSize())
+                .setHeadChecksum(message.getHead().getChecksum())
                 .setStoredSize(message.getStoredSize())
                 .setMetadata(message.getMetadata())
                 .build();
     }
 
     public static BlockDescriptor toMessage(BlockDescriptorRecord record) {
-        return BlockDescriptor.newBuilder()
+        BlockDescriptor.Builder message = BlockDescriptor.newBuilder()
                 .setId(record.getId())
                 .setAddedVersion(record.getAddedVersion())
                 .setContentHash(record.getContentHash())
                 .setUncompressedSize(record.getUncompressedSize())
                 .setStoredSize(record.getStoredSize())
-                .setMetadata(record.getMetadata())
-                .build();
+                .setMetadata(record.getMetadata());
+        if (record.getHeadSize() > 0) {
+            message.getHeadBuilder().setSize(record.getHeadSize()).setChecksum(record.getHeadChecksum());
+        }
+        return message.build();
     }
 
     public static LocationRecord toRecord(BlockLocation message) {

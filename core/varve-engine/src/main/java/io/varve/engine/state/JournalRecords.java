@@ -49,18 +49,23 @@ public final class JournalRecords {
         return StagedBlockRecord.newBuilder()
                 .setContentHash(message.getContentHash())
                 .setUncompressedSize(message.getUncompressedSize())
+                .setHeadSize(message.getHead().getSize())
+                .setHeadChecksum(message.getHead().getChecksum())
                 .setMetadata(message.getMetadata())
                 .setVerified(message.getVerified())
                 .build();
     }
 
     public static NewBlock toMessage(StagedBlockRecord record) {
-        return NewBlock.newBuilder()
+        NewBlock.Builder message = NewBlock.newBuilder()
                 .setContentHash(record.getContentHash())
                 .setUncompressedSize(record.getUncompressedSize())
                 .setMetadata(record.getMetadata())
-                .setVerified(record.getVerified())
-                .build();
+                .setVerified(record.getVerified());
+        if (record.getHeadSize() > 0) {
+            message.getHeadBuilder().setSize(record.getHeadSize()).setChecksum(record.getHeadChecksum());
+        }
+        return message.build();
     }
 
     public static FormatCheckRecord toRecord(FormatCheck message) {

@@ -6,6 +6,7 @@ import io.varve.protocol.BlockCodec;
 import io.varve.protocol.BufferPool;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
+import io.varve.protocol.SectionedFrame;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
@@ -23,6 +24,9 @@ final class BlockPreparer {
     private static final int MAX_INLINE_BYTES = 32 << 10;
 
     private static final int BLOCK_OVERHEAD_BYTES = 4 << 10;
+
+    /** A smaller block is read whole, because its head would cost another request and save little. */
+    private static final int MIN_RANGED_BLOCK_BYTES = 32 << 10;
 
     private final Request request;
     private final List<TableChange> preparedChanges = new ArrayList<>();
@@ -108,22 +112,28 @@ final class BlockPreparer {
         }
         String subject = "An added block of table '" + change.getTable() + "'";
         int size = block.getUncompressedSize();
+        boolean isSectioned = SectionedFrame.isSectioned(block.getData());
         if (validator.needsContent()) {
             byte[] content = BufferPool.acquireBuffer(size);
             BlockCodec.decompressFrame(subject, block.getData(), size, block.getContentHash(), content);
             validator.checkBlock(blockIndex, content, size);
             BufferPool.releaseBuffer(content);
         } else {
+            checkArgument(!isSectioned, "%s is a sectioned frame; expected a zstd frame for a raw block", subject);
             BlockCodec.verifyContent(subject, block.getData(), size, block.getContentHash());
         }
-        return block.toBuilder().setVerified(true).build();
+        NewBlock.Builder prepared = block.toBuilder().setVerified(true).clearHead();
+        if (isSectioned && block.getData().size() >= MIN_RANGED_BLOCK_BYTES) {
+            prepared.setHead(new SectionedFrame(block.getData()).getHeadRange());
+        }
+        return prepared.build();
     }
 
     /** A preparer reports why a block is invalid, and sets the flag that a leader of release 0.1.0 requires. */
     private static boolean isValid(NewBlock block) {
         try {
             BlockCodec.verifyContent("The block", block.getData(), block.getUncompressedSize(), block.getContentHash());
-            return block.getVerified();
+            return block.getVerified() && !block.hasHead() && !SectionedFrame.isSectioned(block.getData());
         } catch (IllegalArgumentException e) {
             return false;
         }

@@ -1,17 +1,24 @@
 package io.varve.server.routing;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.StoredRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -20,7 +27,7 @@ public final class BlockReader {
     private static final int MAX_LOCATE_COUNT = 3;
     private static final int ENTRY_OVERHEAD_BYTES = 320;
 
-    private record CacheKey(int shard, BlockLocation location) {}
+    private record CacheKey(int shard, List<BlockLocation> locations) {}
 
     private final BlockStore blockStore;
 
@@ -35,8 +42,9 @@ public final class BlockReader {
         cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(cacheBytes)
-                .weigher((CacheKey key, CompletableFuture<ByteString> data) ->
-                        key.location().getSize() + ENTRY_OVERHEAD_BYTES)
+                .weigher((CacheKey key, CompletableFuture<ByteString> data) -> key.locations().stream()
+                        .mapToInt(location -> location.getSize() + ENTRY_OVERHEAD_BYTES)
+                        .sum())
                 .build();
     }
 
@@ -46,15 +54,15 @@ public final class BlockReader {
      */
     public CompletableFuture<Response> resolveRead(
             int shard,
-            String database,
+            Request request,
             CompletableFuture<Response> read,
             Supplier<CompletableFuture<Response>> storeRead) {
-        return resolveRead(shard, database, read, storeRead, 1);
+        return resolveRead(shard, request, read, storeRead, 1);
     }
 
     private CompletableFuture<Response> resolveRead(
             int shard,
-            String database,
+            Request request,
             CompletableFuture<Response> read,
             Supplier<CompletableFuture<Response>> storeRead,
             int locateCount) {
@@ -63,22 +71,67 @@ public final class BlockReader {
                 return CompletableFuture.completedFuture(response);
             }
             LocatedBlock block = response.getLocatedBlock();
-            MemoryPool.Reservation reservation = memoryPool.newReservation(Stage.REQUESTS, database);
-            if (!reservation.tryResize(block.getLocation().getSize())) {
+            List<StoredRange> ranges = request.getReadBlock().getRangesList();
+            List<BlockLocation> locations;
+            try {
+                locations = ranges.isEmpty() ? List.of(block.getLocation()) : locateRanges(block.getLocation(), ranges);
+            } catch (IllegalArgumentException e) {
+                return ErrorResponses.rejectRequest(e);
+            }
+            MemoryPool.Reservation reservation = memoryPool.newReservation(Stage.REQUESTS, request.getDatabase());
+            if (!reservation.tryResize(getSpanBytes(locations))) {
                 return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
             }
-            return readBlock(shard, block)
+            return readBlock(block, new CacheKey(shard, locations))
                     .whenComplete((content, error) -> reservation.release())
                     .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
                                     && locateCount < MAX_LOCATE_COUNT
-                            ? resolveRead(shard, database, storeRead.get(), storeRead, locateCount + 1)
-                            : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error)));
+                            ? resolveRead(shard, request, storeRead.get(), storeRead, locateCount + 1)
+                            : describeError(error, !ranges.isEmpty()));
         });
     }
 
-    private CompletableFuture<Response> readBlock(int shard, LocatedBlock block) {
-        CacheKey key = new CacheKey(shard, block.getLocation());
-        CompletableFuture<ByteString> read = cache.get(key, ignored -> blockStore.readBlock(shard, key.location()));
+    private static List<BlockLocation> locateRanges(BlockLocation block, List<StoredRange> ranges) {
+        List<BlockLocation> parts = new ArrayList<>();
+        int end = 0;
+        for (StoredRange range : ranges) {
+            checkArgument(
+                    range.getOffset() >= end
+                            && range.getSize() > 0
+                            && range.getSize() <= block.getSize() - range.getOffset(),
+                    "ranges[%s] is empty, starts before the previous one ends, or exceeds the block's %s bytes",
+                    parts.size(),
+                    block.getSize());
+            parts.add(block.toBuilder()
+                    .setOffset(block.getOffset() + range.getOffset())
+                    .setSize(range.getSize())
+                    .setChecksum(range.getChecksum())
+                    .build());
+            end = range.getOffset() + range.getSize();
+        }
+        return parts;
+    }
+
+    private static long getSpanBytes(List<BlockLocation> locations) {
+        BlockLocation last = locations.get(locations.size() - 1);
+        return last.getOffset() + last.getSize() - locations.get(0).getOffset();
+    }
+
+    /** The checksum of a range comes from the client, so a mismatch does not prove that the object is corrupt. */
+    private static CompletableFuture<Response> describeError(Throwable error, boolean hasRanges) {
+        Throwable cause = Futures.unwrapCause(error);
+        return hasRanges && cause instanceof CorruptObjectException && !(cause instanceof MissingObjectException)
+                ? ErrorResponses.rejectRequest(
+                        new IllegalArgumentException("One of ranges does not match its checksum"))
+                : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error));
+    }
+
+    private CompletableFuture<Response> readBlock(LocatedBlock block, CacheKey key) {
+        CompletableFuture<ByteString> read = cache.get(
+                key,
+                ignored -> key.locations().get(0).equals(block.getLocation())
+                        ? blockStore.readBlock(key.shard(), block.getLocation())
+                        : blockStore.readParts(key.shard(), key.locations()));
         return read.whenComplete((data, error) -> {
                     if (error != null) {
                         cache.asMap().remove(key, read);

@@ -71,6 +71,7 @@ final class ChangeValidator {
             } else if (isTypedBatch) {
                 columnHashes.addAll(TableValidator.checkStagedBlock(content, size, metadata));
             }
+            TableValidator.checkFrame(change.getAddedBlocks(index).getData(), content, size);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "Table '%s' cannot read added_blocks[%d]: %s".formatted(change.getTable(), index, e.getMessage()),

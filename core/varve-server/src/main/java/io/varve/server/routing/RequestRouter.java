@@ -38,6 +38,7 @@ public final class RequestRouter {
     private final BlockStore blockStore;
     private final WriteWindow uploadWindow;
     private final BlockReader blockReader;
+    private final FrameConverter frameConverter;
     private final long inlineCommitBytes;
 
     public RequestRouter(
@@ -57,6 +58,7 @@ public final class RequestRouter {
         blockStore = new BlockStore(context.store());
         uploadWindow = new WriteWindow(MIN_UPLOAD_WINDOW_BYTES, environment);
         blockReader = new BlockReader(blockStore, blockCacheBytes, memoryPool);
+        frameConverter = new FrameConverter(workerQueue, memoryPool);
         inlineCommitBytes = context.options().inlineCommitBytes();
     }
 
@@ -107,11 +109,13 @@ public final class RequestRouter {
                     : route.getShard().executeAsLeader(request);
         }
         if (isRead) {
-            return blockReader.resolveRead(
-                    route.getIndex(),
-                    request.getDatabase(),
-                    readRouter.sendRead(route, request),
-                    () -> readRouter.readFromStore(route, request));
+            return blockReader
+                    .resolveRead(
+                            route.getIndex(),
+                            request,
+                            readRouter.sendRead(route, request),
+                            () -> readRouter.readFromStore(route, request))
+                    .thenCompose(response -> frameConverter.convertIfNeeded(request, response));
         }
         return route.getDestination().isLocal() && fitsInline(request)
                 ? executeLocally(route, request)

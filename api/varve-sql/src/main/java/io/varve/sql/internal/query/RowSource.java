@@ -22,7 +22,7 @@ public interface RowSource {
     Iterator<Batch> scanColumns(List<Column> columns);
 
     static RowSource ofTable(TableSnapshot table, List<ColumnRange> ranges) {
-        return columns -> ofBlocks(table.scanBlocks(ranges)).scanColumns(columns);
+        return columns -> ofBlocks(table.scanBlocks(ranges, columns)).scanColumns(columns);
     }
 
     static RowSource ofBlocks(Iterable<RowBlock> blocks) {

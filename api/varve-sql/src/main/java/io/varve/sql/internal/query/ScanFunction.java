@@ -41,11 +41,13 @@ final class ScanFunction
 
     static final class SharedScan {
         private final List<Column> columns;
+        private final List<Integer> vectorIndexes;
         private final RowSource source;
         private @Nullable Iterator<RowSource.Batch> batches;
         private @Nullable RuntimeException failure;
 
-        SharedScan(List<Column> columns, RowSource source) {
+        SharedScan(List<Column> columns, List<Integer> vectorIndexes, RowSource source) {
+            this.vectorIndexes = vectorIndexes;
             this.columns = columns;
             this.source = source;
         }
@@ -108,6 +110,8 @@ final class ScanFunction
     @Override
     public Source bind(DuckDBTableFunctionBindInfo info) {
         Source source = sources.get(info.getParameter(0).getInt());
+        // DuckDB scans the first column of a function if a query needs none, so that one holds no data.
+        info.addResultColumn("placeholder", Boolean.class);
         for (int index = 0; index < source.columns().size(); index++) {
             info.addResultColumn(
                     "c" + index,
@@ -123,12 +127,16 @@ final class ScanFunction
     public SharedScan init(DuckDBTableFunctionInitInfo info) {
         Source source = info.getBindData();
         List<Column> columns = new ArrayList<>();
+        List<Integer> vectorIndexes = new ArrayList<>();
         for (long index = 0; index < info.getColumnCount(); index++) {
-            columns.add(source.columns().get((int) info.getColumnIndex(index)));
+            if (info.getColumnIndex(index) > 0) {
+                columns.add(source.columns().get((int) info.getColumnIndex(index) - 1));
+                vectorIndexes.add((int) index);
+            }
         }
         // Each thread holds a block of about 4 MiB.
         info.setMaxThreads(Math.max(1, Runtime.getRuntime().maxMemory() >> 25));
-        return new SharedScan(columns, source.rows());
+        return new SharedScan(columns, vectorIndexes, source.rows());
     }
 
     @Override
@@ -160,7 +168,7 @@ final class ScanFunction
                     shared.columns.get(index).type(),
                     local.nextRow,
                     rowCount,
-                    vectors.get(index));
+                    vectors.get(shared.vectorIndexes.get(index)));
         }
         local.nextRow += rowCount;
         return rowCount;
