@@ -59,7 +59,7 @@ public final class RowBlock {
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
-private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, boolean isSparse) {
+    private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, boolean isSparse) {
         for (Column column : columns) {
             checkArgument(
                     scannedNames.contains(column.name())

@@ -10,10 +10,13 @@ import io.varve.client.RejectedException;
 import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlCommandTest extends TableCommandTestBase {
     @BeforeEach
@@ -183,5 +186,33 @@ class SqlCommandTest extends TableCommandTestBase {
                         .hasMessageContaining("has a schema");
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"arrow", "parquet"})
+    void writesTypedResults(String format) throws IOException {
+        String query =
+                "SELECT sum(id) AS a, [DATE '2027-01-08'] AS a, NULL AS n, union_value(k := INTERVAL 1 MICROSECOND) AS u FROM t;";
+        Path file = Files.write(
+                directory.resolve("result." + format),
+                runJson("sql", database, query, "--format", format)
+                        .assertExitCode(0)
+                        .stdout()
+                        .toByteArray());
+        runJson("import", database, "result", file).assertExitCode(0);
+
+        assertThat(listTypes("result")).containsExactly("DECIMAL(38,0)", "DATE[]", "VARCHAR", "UNION(k INTERVAL)");
+        assertThat(queryRows("FROM result")).isEqualTo("[[15,['2027-01-08'],null,'00:00:00.000001']]");
+    }
+
+    @Test
+    void writesCsvResultsAndOpensNoOtherFile() throws IOException {
+        Path file = directory.resolve("result.csv");
+        runJson("sql", database, "SELECT sum(id) AS s, '=1+1' AS f FROM t", "--file", file)
+                .assertExitCode(0);
+
+        assertThat(file).hasContent("s,f\n15,'=1+1\n");
+        runJson("sql", database, "FROM read_csv('" + file + "')", "--format=csv")
+                .assertExitCode(1);
     }
 }

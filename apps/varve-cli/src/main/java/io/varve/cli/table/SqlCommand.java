@@ -8,9 +8,13 @@ import io.varve.cli.output.Fields;
 import io.varve.cli.output.OutputFormat;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
+import io.varve.sql.internal.query.Exporter;
+import io.varve.sql.internal.query.FileFormat;
 import io.varve.sql.internal.query.QueryRunner;
 import io.varve.sql.internal.query.SqlSession;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +32,9 @@ public final class SqlCommand extends ReadCommand {
     private String query = "";
 
     @Mixin
+    private ExportOptions output = new ExportOptions();
+
+    @Mixin
     private SnapshotOptions snapshotOptions = new SnapshotOptions();
 
     @Override
@@ -37,6 +44,18 @@ public final class SqlCommand extends ReadCommand {
         Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
         boolean isJson = getInvocation().getFormat() == OutputFormat.JSON;
         try (SqlSession session = pendingSession.join()) {
+            if (output.isRequested()) {
+                FileFormat format = output.selectFormat();
+                Optional<Path> file = output.writeOutput(
+                        getInvocation(),
+                        session,
+                        path -> Exporter.exportQuery(session, snapshot, sql, format, path, output.keepsExactText));
+                if (file.isPresent()) {
+                    printResult(
+                            new Fields().add("version", snapshot.getVersion()).add("file", file.get()));
+                }
+                return;
+            }
             QueryRunner.runQuery(session, snapshot, sql, isJson, (columns, rows) -> {
                 Fields result = isJson
                         ? new Fields().add("version", snapshot.getVersion()).add("columns", columns)

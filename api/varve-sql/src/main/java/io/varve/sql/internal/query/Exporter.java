@@ -1,17 +1,20 @@
 package io.varve.sql.internal.query;
 
 import com.google.common.collect.Iterables;
+import io.varve.client.Snapshot;
 import io.varve.table.Column;
+import io.varve.table.ColumnType;
 import io.varve.table.RowBlock;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Writes all rows of a table to a file, in order. */
+/** Writes all rows of a table or a query to a file, in order. */
 public final class Exporter {
     private static final String RAW_LINES = "FORMAT csv, HEADER false, QUOTE '', ESCAPE ''";
 
@@ -34,42 +37,82 @@ public final class Exporter {
             }
             return block;
         }));
-        session.createView("source", table.getSchema(), rows, 0);
-        switch (format) {
-            case CSV ->
-                CsvExporter.exportRows(session, "source", table.getSchema().columns(), file, keepsExactText);
-            case JSON ->
-                copyRows(
-                        session,
-                        formatJsonObject(table.getSchema()),
-                        file,
-                        RAW_LINES + ", PREFIX '[\n', NEW_LINE ',\n', SUFFIX '\n]\n'");
-            case JSONL -> copyRows(session, formatJsonObject(table.getSchema()), file, RAW_LINES);
-            case PARQUET -> writeParquetFile(session, table.getSchema().columns(), file);
-            case ARROW -> ArrowExporter.exportRows(session, table.getSchema(), rows, file);
+        if (format == FileFormat.ARROW) {
+            ArrowExporter.exportRows(session, table.getSchema(), rows, file);
+        } else {
+            session.createView("source", table.getSchema(), rows, 0);
+            exportRelation(session, "source", table.getSchema(), format, file, keepsExactText);
         }
     }
 
-    private static void writeParquetFile(SqlSession session, List<Column> columns, Path file) {
-        copyRows(
+    /** A repeated column name gets a numeric suffix. */
+    public static void exportQuery(
+            SqlSession session, Snapshot snapshot, String sql, FileFormat format, Path file, boolean keepsExactText) {
+        session.restrictAccess(file);
+        SnapshotViews.createViews(session, snapshot, new ParsedQuery(session, sql));
+        String query = "FROM query(" + SqlText.quoteString(sql) + ")";
+        List<Column> columns = new ArrayList<>();
+        List<String> values = new ArrayList<>();
+        for (Column column : session.describeQuery(query)) {
+            ColumnType type = format.isBinary() ? selectFileType(column.type()) : column.type();
+            String name = SqlText.quoteName(column.name());
+            columns.add(new Column(column.name(), type));
+            values.add(type.equals(column.type()) ? name : name + "::" + type.toSql() + " AS " + name);
+        }
+        exportRelation(
                 session,
-                columns.stream().map(ParquetTypes::formatColumn).collect(Collectors.joining(", ")),
+                "(SELECT " + String.join(", ", values) + " " + query + ")",
+                new TableSchema(columns),
+                format,
                 file,
-                "FORMAT parquet, KV_METADATA " + ParquetTypes.formatMetadata(columns));
+                keepsExactText);
     }
 
-    private static String formatJsonObject(TableSchema schema) {
-        return schema.columns().stream()
+    /** The sum of integers is a HUGEINT, whose 256-bit Arrow decimal few programs read. A longer value fails the cast. */
+    private static ColumnType selectFileType(ColumnType type) {
+        return type.getKind() == ColumnType.Kind.UNSUPPORTED
+                ? ColumnType.VARCHAR
+                : ValueSql.replaceNullType(type)
+                        .mapTypes(part -> ValueSql.isHugeInteger(part) ? ColumnType.ofDecimal(38, 0) : part);
+    }
+
+    private static void exportRelation(
+            SqlSession session,
+            String relation,
+            TableSchema schema,
+            FileFormat format,
+            Path file,
+            boolean keepsExactText) {
+        List<Column> columns = schema.columns();
+        switch (format) {
+            case CSV -> CsvExporter.exportRows(session, relation, columns, file, keepsExactText);
+            case JSON ->
+                copyRows(
+                        session,
+                        formatJsonObject(columns),
+                        relation,
+                        file,
+                        RAW_LINES + ", PREFIX '[\n', NEW_LINE ',\n', SUFFIX '\n]\n'");
+            case JSONL -> copyRows(session, formatJsonObject(columns), relation, file, RAW_LINES);
+            case PARQUET ->
+                copyRows(
+                        session,
+                        columns.stream().map(ParquetTypes::formatColumn).collect(Collectors.joining(", ")),
+                        relation,
+                        file,
+                        "FORMAT parquet, KV_METADATA " + ParquetTypes.formatMetadata(columns));
+            case ARROW -> ArrowExporter.exportRelation(session, relation, schema, file);
+        }
+    }
+
+    private static String formatJsonObject(List<Column> columns) {
+        return columns.stream()
                 .map(column -> ValueSql.formatJsonEntry(SqlText.quoteString(column.name()), ValueSql.ofColumn(column)))
                 .collect(Collectors.joining(", ',', ", "concat('{', ", ", '}')"));
     }
 
-    private static void copyRows(SqlSession session, String selectList, Path file, String options) {
-        copyQuery(session, "SELECT " + selectList + " FROM source", file, options);
-    }
-
-    private static void copyQuery(SqlSession session, String query, Path file, String options) {
-        session.execute(
-                "COPY (%s) TO %s (%s, USE_TMP_FILE false)".formatted(query, SqlText.quoteString(file), options));
+    private static void copyRows(SqlSession session, String selectList, String relation, Path file, String options) {
+        session.execute("COPY (SELECT %s FROM %s) TO %s (%s, USE_TMP_FILE false)"
+                .formatted(selectList, relation, SqlText.quoteString(file), options));
     }
 }
