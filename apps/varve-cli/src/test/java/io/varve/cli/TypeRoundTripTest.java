@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,16 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TypeRoundTripTest extends TableCommandTestBase {
     private static final int ROW_COUNT = 12;
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void keepsValuesThroughEveryFormat(int seed) throws IOException {
-        checkRoundTrips(seed);
+    @Test
+    void keepsValuesThroughEveryFormat() throws IOException {
+        checkRoundTrips(0);
     }
 
     @Tag("slow")
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4, 5, 6, 7, 9, 10, 11, 13, 14})
-    void keepsDeeplyNestedValuesThroughEveryFormat(int seed) throws IOException {
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 13, 14})
+    void keepsNestedValuesThroughEveryFormat(int seed) throws IOException {
         checkRoundTrips(seed);
     }
 

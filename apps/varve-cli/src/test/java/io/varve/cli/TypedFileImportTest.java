@@ -51,6 +51,17 @@ class TypedFileImportTest extends TableCommandTestBase {
     }
 
     @Test
+    void keepsUnionTagsThroughParquet() throws IOException {
+        Path file = directory.resolve("t.parquet");
+        importText("t", "t.jsonl", "{\"v\":\"1\"}\n{\"v\":{\"n\":1}}", "--type=v=UNION(n INTEGER, s VARCHAR)")
+                .assertExitCode(0);
+        runJson("export", database, "t", "--file", file).assertExitCode(0);
+        runJson("import", database, "t", file).assertExitCode(0);
+
+        assertThat(queryRows("SELECT v.n, v.s FROM t")).isEqualTo("[[null,'1'],[1,null],[null,'1'],[1,null]]");
+    }
+
+    @Test
     void convertsAFloatByItsValue() {
         runJson("table", "create", database, "t", "i=BIGINT", "d=DOUBLE").assertExitCode(0);
         importFile("float32.parquet").assertExitCode(0);
