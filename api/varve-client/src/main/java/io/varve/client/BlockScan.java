@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import com.google.common.collect.AbstractIterator;
+import io.varve.client.internal.flow.ScanWindow;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;

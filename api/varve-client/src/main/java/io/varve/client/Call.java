@@ -2,6 +2,7 @@ package io.varve.client;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.varve.client.internal.call.Operation;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
@@ -16,24 +17,22 @@ import java.util.function.Supplier;
 
 /** A started read or mutation, from which the blocking and the asynchronous form of a method take their result. */
 final class Call<T> {
-    /** The pending response to a request. */
-    interface Operation {
-        /** Returns a future that may complete on a transport thread and never fails. */
-        CompletableFuture<Response> getResponse();
-
-        /** Stops re-sending and completes the response with what is known now. */
-        void abort(String reason);
-
-        VarveException toException(Failure failure);
-    }
-
     private final Operation operation;
+    private final boolean isRead;
     private final Function<Response, T> decoder;
+    private final Function<Failure, VarveException> exceptionFactory;
     private final Executor callbackExecutor;
 
-    Call(Operation operation, Function<Response, T> decoder, Executor callbackExecutor) {
+    Call(
+            Operation operation,
+            boolean isRead,
+            Function<Response, T> decoder,
+            Function<Failure, VarveException> exceptionFactory,
+            Executor callbackExecutor) {
         this.operation = operation;
+        this.isRead = isRead;
         this.decoder = decoder;
+        this.exceptionFactory = exceptionFactory;
         this.callbackExecutor = callbackExecutor;
     }
 
@@ -86,7 +85,7 @@ final class Call<T> {
 
     private T decodeResponse(Response response) {
         if (response.hasFailure()) {
-            throw operation.toException(response.getFailure());
+            throw exceptionFactory.apply(response.getFailure());
         }
         return decoder.apply(response);
     }
@@ -95,7 +94,7 @@ final class Call<T> {
         /** A CancellationException would hide whether a mutation took effect, so it ends with its outcome (R11). */
         @Override
         public boolean cancel(boolean mayInterruptIfRunning) {
-            boolean isCancelled = operation instanceof ReadOperation && super.cancel(mayInterruptIfRunning);
+            boolean isCancelled = isRead && super.cancel(mayInterruptIfRunning);
             operation.abort("The call was cancelled");
             if (!isDone()) {
                 deliverResponse(operation.getResponse().join());

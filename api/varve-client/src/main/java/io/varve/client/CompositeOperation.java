@@ -1,8 +1,9 @@
 package io.varve.client;
 
+import io.varve.client.internal.call.Operation;
+import io.varve.client.internal.call.OperationFactory;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
-import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -12,17 +13,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call that consists of waits and requests. An abort ends the current step, and fails later mutations unsent. */
-final class CompositeOperation implements Call.Operation {
-    private final Dispatcher dispatcher;
+final class CompositeOperation implements Operation {
+    private final OperationFactory operations;
     private final String database;
-    private final Supplier<RequestIdentity> identity;
     private final CompletableFuture<String> abortReason = new CompletableFuture<>();
     private final CompletableFuture<Response> response = new CompletableFuture<>();
 
-    private CompositeOperation(Database database, Supplier<RequestIdentity> identity) {
-        this.dispatcher = database.getDispatcher();
+    private CompositeOperation(Database database) {
+        this.operations = database.getDispatcher().operations();
         this.database = database.getName();
-        this.identity = identity;
     }
 
     /** Starts {@code steps}. Whichever is uncertain, the exception names {@code identity}, which covers the whole job. */
@@ -31,9 +30,9 @@ final class CompositeOperation implements Call.Operation {
             Supplier<RequestIdentity> identity,
             Function<CompositeOperation, CompletableFuture<Response>> steps,
             Function<Response, T> decoder) {
-        CompositeOperation operation = new CompositeOperation(database, identity);
+        CompositeOperation operation = new CompositeOperation(database);
         Futures.propagateResult(steps.apply(operation), operation.response);
-        return operation.dispatcher.newCall(operation, decoder);
+        return database.getDispatcher().newMutationCall(operation, database.getName(), identity, decoder);
     }
 
     /** Returns the result of {@code future}, or a failure if the call is aborted first. */
@@ -42,18 +41,17 @@ final class CompositeOperation implements Call.Operation {
     }
 
     CompletableFuture<Response> sendMutation(Request.Builder request) {
-        return awaitStep(dispatcher.startMutationOperation(request.setDatabase(database), findAbortFailure()));
+        return awaitStep(operations.startMutation(request.setDatabase(database), findAbortFailure()));
     }
 
-    /** See {@link Dispatcher#startMutationOperation(Request.Builder, Response, boolean, boolean)}. */
+    /** See {@link OperationFactory#startMutation(Request.Builder, Response, boolean, boolean)}. */
     CompletableFuture<Response> sendMutation(Request.Builder request, boolean hasCallerId, boolean hasLogPosition) {
-        return awaitStep(dispatcher.startMutationOperation(
+        return awaitStep(operations.startMutation(
                 request.setDatabase(database), findAbortFailure(), hasCallerId, hasLogPosition));
     }
 
     CompletableFuture<Response> sendRead(Request.Builder request) {
-        return awaitStep(
-                dispatcher.startReadOperation(request.setDatabase(database).build()));
+        return awaitStep(operations.startRead(request.setDatabase(database).build()));
     }
 
     @Override
@@ -66,12 +64,7 @@ final class CompositeOperation implements Call.Operation {
         abortReason.complete(reason);
     }
 
-    @Override
-    public VarveException toException(Failure failure) {
-        return OutcomeClassifier.newException(database, identity, failure);
-    }
-
-    private CompletableFuture<Response> awaitStep(Call.Operation step) {
+    private CompletableFuture<Response> awaitStep(Operation step) {
         abortReason.thenAccept(step::abort);
         return step.getResponse();
     }

@@ -196,7 +196,7 @@ public final class Database {
 
     /** Returns a feed of the versions after {@code afterVersion}. Creating it sends nothing. */
     public ChangeFeed watch(long afterVersion) {
-        return new ChangeFeed(this, checkVersion(afterVersion), dispatcher.getTimeout());
+        return new ChangeFeed(this, checkVersion(afterVersion), dispatcher.timeout());
     }
 
     /** Compares two versions. */
@@ -419,7 +419,7 @@ public final class Database {
     }
 
     Request.Builder newTimedRequest() {
-        return Request.newBuilder().setClientTimeMs(dispatcher.getEnvironment().currentTimeMillis());
+        return Request.newBuilder().setClientTimeMs(dispatcher.environment().currentTimeMillis());
     }
 
     static long checkVersion(long version) {

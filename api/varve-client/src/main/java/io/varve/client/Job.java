@@ -52,7 +52,7 @@ public final class Job {
         // A new id is issued at its first use, so that a long run does not outlast the ledger retention.
         state = new JobState(
                 Objects.toString(idempotencyKey, ""),
-                savedId == null ? Suppliers.memoize(dispatcher::generateRequestId) : savedId::toString,
+                savedId == null ? Suppliers.memoize(dispatcher.operations()::generateRequestId) : savedId::toString,
                 savedId != null);
         database = new Database(dispatcher, databaseName, this);
     }
@@ -214,7 +214,7 @@ public final class Job {
                         receipt.getVersion(),
                         state.isDatabaseDropped() ? "before the database was dropped" : "with other arguments");
         FailureCode code = key == null ? FailureCode.REQUEST_ID_REUSED : FailureCode.ALREADY_COMMITTED;
-        throw OutcomeClassifier.newException(
+        throw Exceptions.forMutation(
                 database.getName(),
                 this::getIdentity,
                 Failures.newFailure(code, message).setExistingCommit(receipt).build());

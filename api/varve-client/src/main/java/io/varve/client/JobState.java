@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.client.internal.call.OutcomeClassifier;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.Failure;

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.client.internal.call.OutcomeClassifier;
 import io.varve.protocol.v1.Failure;
 
 /**
@@ -24,7 +25,7 @@ public class RejectedException extends VarveException {
             case VERSION_EXPIRED -> new VersionExpiredException(failure);
             case INVALID_ARGUMENT -> new InvalidRequestException(failure);
             default ->
-                RetryPolicy.isTransient(failure.getCode())
+                OutcomeClassifier.isTransient(failure.getCode())
                         ? new UnavailableException(failure)
                         : new RejectedException(failure);
         };

@@ -74,7 +74,7 @@ public final class Snapshot {
                 result,
                 table,
                 blockId,
-                database.getDispatcher().getLargeBlockFlag().get());
+                database.getDispatcher().largeBlockFlag().get());
         return result;
     }
 
@@ -91,7 +91,7 @@ public final class Snapshot {
         read.whenComplete((content, error) -> {
             if (error == null) {
                 if (isLarge) {
-                    database.getDispatcher().getLargeBlockFlag().set(true);
+                    database.getDispatcher().largeBlockFlag().set(true);
                 }
                 result.complete(content);
             } else if (!isLarge && error instanceof InvalidRequestException) {
@@ -128,7 +128,7 @@ public final class Snapshot {
         return () -> new BlockScan(
                 blocks.iterator(),
                 block -> startReadBlock(table, block.getId(), block.getStoredSize(), Block::fromResponse),
-                database.getDispatcher().getPoller()::getTimeNanos);
+                database.getDispatcher().operations()::getTimeNanos);
     }
 
     private Call<TableInfo> startGetTable(String table) {

@@ -2,6 +2,7 @@ package io.varve.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.client.internal.staging.BatchBuilder;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Futures;
@@ -53,11 +54,11 @@ final class StagingPipeline {
         int index = batchCount++;
         Dispatcher dispatcher = database.getDispatcher();
         AtomicLong reservedBytes = new AtomicLong(Math.max(MIN_BATCH_COST_BYTES, blocks.getSizeBytes()));
-        lastGrant = dispatcher.getStagingBudget().acquireBytes(reservedBytes.get());
+        lastGrant = dispatcher.stagingBudget().acquireBytes(reservedBytes.get());
         CompletableFuture<Batch> answered = lastGrant
                 .thenComposeAsync(
                         ignored -> sendBatch(blocks, index, handle, reservedBytes),
-                        dispatcher.getEnvironment().getBackgroundExecutor())
+                        dispatcher.environment().getBackgroundExecutor())
                 .exceptionally(error -> {
                     recordStatus(Failures.newResponse(
                             FailureCode.INTERNAL,
@@ -118,7 +119,8 @@ final class StagingPipeline {
                 .getStageBatch()
                 .getBatch();
         return database.getDispatcher()
-                .startMutationOperation(request, null)
+                .operations()
+                .startMutation(request, null)
                 .getResponse()
                 .thenApply(response -> {
                     recordStatus(response);
@@ -129,6 +131,6 @@ final class StagingPipeline {
     private void shrinkReservation(AtomicLong reservedBytes, long maxBytes) {
         long surplusBytes = Math.max(0, reservedBytes.get() - maxBytes);
         reservedBytes.addAndGet(-surplusBytes);
-        database.getDispatcher().getStagingBudget().releaseBytes(surplusBytes);
+        database.getDispatcher().stagingBudget().releaseBytes(surplusBytes);
     }
 }

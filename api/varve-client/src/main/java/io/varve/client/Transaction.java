@@ -5,6 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.varve.client.internal.call.OutcomeClassifier;
+import io.varve.client.internal.staging.BatchBuilder;
+import io.varve.client.internal.staging.LeaseRenewer;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.Failure;
@@ -72,7 +75,12 @@ public final class Transaction implements AutoCloseable {
                 .setSequence((int) descriptor.getMinSequence())
                 .build();
         pipeline = new StagingPipeline(database, job, new Savepoint());
-        renewer = new LeaseRenewer(database, handle, Duration.ofMillis(descriptor.getLeaseMs()));
+        renewer = new LeaseRenewer(
+                database.getDispatcher().operations(),
+                database.getDispatcher().environment().newEventLoop(),
+                database.getName(),
+                handle,
+                Duration.ofMillis(descriptor.getLeaseMs()));
         renewer.start();
     }
 

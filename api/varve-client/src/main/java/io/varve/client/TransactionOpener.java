@@ -34,7 +34,7 @@ final class TransactionOpener {
     }
 
     Call<Transaction> startBegin() {
-        String id = database.getDispatcher().generateRequestId();
+        String id = database.getDispatcher().operations().generateRequestId();
         Request.Builder request = Request.newBuilder()
                 .setRequestId(id)
                 .setBeginTransaction(BeginTransaction.newBuilder().setLeaseMs((int) lease.toMillis()));

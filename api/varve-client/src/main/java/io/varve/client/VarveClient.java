@@ -5,6 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import io.varve.client.internal.call.CallCounters;
+import io.varve.client.internal.call.OperationFactory;
+import io.varve.client.internal.routing.InProcessTransport;
+import io.varve.client.internal.routing.Router;
+import io.varve.client.internal.staging.StagingBudget;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestId;
@@ -25,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,13 +148,18 @@ public final class VarveClient implements AutoCloseable {
     }
 
     public ClientCounters getCounters() {
-        return dispatcher.getCounters();
+        CallCounters counters = dispatcher.operations().getCounters();
+        return new ClientCounters(
+                counters.calls().sum(),
+                counters.resends().sum(),
+                counters.replayedResults().sum(),
+                counters.uncertainOutcomes().sum());
     }
 
     /** Ends pending calls without waiting for them, and releases the threads and connections that the client made. */
     @Override
     public void close() {
-        dispatcher.getPoller().close();
+        dispatcher.operations().close();
         closeActions.forEach(Runnable::run);
     }
 
@@ -289,10 +300,16 @@ public final class VarveClient implements AutoCloseable {
                 closeActions.add(systemEnvironment::close);
                 clientEnvironment = systemEnvironment;
             }
-            Dispatcher.Options options =
-                    new Dispatcher.Options(endpoints, timeout, connectTimeout, maxPendingBytes, readFallback);
+            OperationFactory.Options options =
+                    new OperationFactory.Options(endpoints, timeout, connectTimeout, maxPendingBytes, readFallback);
             return new VarveClient(
-                    new Dispatcher(options, clientEnvironment, clientTransport, selectCallbackExecutor()),
+                    new Dispatcher(
+                            new OperationFactory(options, clientEnvironment, clientTransport),
+                            clientEnvironment,
+                            selectCallbackExecutor(),
+                            timeout,
+                            new StagingBudget(maxPendingBytes / 2),
+                            new AtomicBoolean()),
                     closeActions);
         }
 

@@ -1,5 +1,7 @@
-package io.varve.client;
+package io.varve.client.internal.routing;
 
+import io.varve.client.internal.flow.DeadlineQueue;
+import io.varve.client.internal.flow.LatencyEstimator;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
@@ -7,7 +9,6 @@ import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetClusterStatus;
-import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
@@ -17,25 +18,26 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for each attempt, and learns leaders and node failures from responses and probes. */
-final class Router {
+public final class Router {
     /**
      * The destination of one attempt.
      *
      * @param shard {@link ShardMap#UNKNOWN_SHARD} if the request does not follow the leader
      * @param leader the shard's known leader at the time
+     * @param latency that of the node for requests of this kind
      */
-    record Selection(NodeState node, int shard, @Nullable NodeState leader) {}
+    public record Selection(
+            NodeState node, int shard, @Nullable NodeState leader, LatencyEstimator latency) {
+        public boolean isLeaderSuspected() {
+            return leader != null && leader.isSuspected();
+        }
+    }
 
     /** The receiving node uploads the blocks of a larger request, so it need not be the leader. */
     private static final int MAX_LEADER_ROUTED_BYTES = 1 << 20;
 
-    static final long MIN_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final int BUSY_TASK_COUNT = 6;
-    private static final int REFRESHES_PER_ATTEMPT_AGE = 32;
-    private static final int PROBES_PER_ATTEMPT_AGE = 6;
-    private static final long STANDBY_PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    static final Request STATUS_REQUEST = Request.newBuilder()
+    public static final Request STATUS_REQUEST = Request.newBuilder()
             .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
             .build();
 
@@ -43,37 +45,42 @@ final class Router {
     private final @Nullable RequestHandler readFallback;
     private final NodeState fallbackNode = new NodeState("read fallback");
     private final ShardMap shardMap;
-    private final Poller poller;
+    private final DeadlineQueue deadlines;
     private final EventLoop eventLoop;
     private volatile boolean hasConnected;
 
-    Router(
+    public Router(
             ShardMap shardMap,
             Transport transport,
             @Nullable RequestHandler readFallback,
-            Poller poller,
+            DeadlineQueue deadlines,
             EventLoop eventLoop) {
         this.shardMap = shardMap;
         this.transport = transport;
         this.readFallback = readFallback;
-        this.poller = poller;
+        this.deadlines = deadlines;
         this.eventLoop = eventLoop;
     }
 
     /** Returns whether any node has ever replied. */
-    boolean hasConnected() {
+    public boolean hasConnected() {
         return hasConnected;
     }
 
     /** Prefers the leader, then the standby, then any node. {@code failedNode} got the previous, unsuccessful attempt. */
-    Selection selectNode(Request request, @Nullable NodeState failedNode) {
+    public Selection selectNode(Request request, @Nullable NodeState failedNode) {
+        return selectNode(request, failedNode, true);
+    }
+
+    /** {@code allowsFallback} is false if the nodes are only busy, because a read from the store costs their hosts more. */
+    public Selection selectNode(Request request, @Nullable NodeState failedNode, boolean allowsFallback) {
         boolean isBulk = request.hasReadBlock() || request.getSerializedSize() > MAX_LEADER_ROUTED_BYTES;
         int shard = isBulk ? ShardMap.UNKNOWN_SHARD : shardMap.getShard(request);
         ShardMap.Route route = shardMap.getRoute(shard);
         NodeState leader = route.leader();
         Requests.Kind kind = Requests.getKind(request);
         if (leader != null && (checkUsable(leader) || waitsForLeader(request, leader)) && leader != failedNode) {
-            return new Selection(leader, shard, leader);
+            return new Selection(leader, shard, leader, leader.getLatency(kind, isBulk));
         }
         NodeState standby = route.standby();
         boolean prefersStandby = failedNode == null || failedNode == leader;
@@ -81,21 +88,22 @@ final class Router {
                 ? standby
                 : selectNextNode(failedNode, leader);
         if (!isBulk && kind != Requests.Kind.NODE) {
-            probeNode(node, shard, NodeState.SILENCE_NANOS);
+            probeNode(node, shard, NodeState.PROBE_DELAY_NANOS);
         }
         boolean usesFallback = readFallback != null
                 && kind == Requests.Kind.READ
                 && failedNode != fallbackNode
-                && (node.isSuspected() || node == failedNode || !prefersStandby);
-        return new Selection(usesFallback ? fallbackNode : node, shard, leader);
+                && (node.isSuspected() || (allowsFallback && (node == failedNode || !prefersStandby)));
+        NodeState selected = usesFallback ? fallbackNode : node;
+        return new Selection(selected, shard, leader, selected.getLatency(kind, isBulk));
     }
 
     /**
      * Returns whether {@code request} stays with a suspected leader. If the leader is only busy, another node would forward
      * the blocks to the same link and fill its own link too. If it has failed, the standby soon reports a new leader.
      */
-    boolean waitsForLeader(Request request, NodeState leader) {
-        return !leader.isUnreachable(poller.getTimeNanos()) && Requests.countBlockBytes(request) > 0;
+    public boolean waitsForLeader(Request request, NodeState leader) {
+        return !leader.isUnreachable(deadlines.getTimeNanos()) && Requests.countBlockBytes(request) > 0;
     }
 
     /** Returns the first usable node after {@code failedNode} in cyclic order. */
@@ -112,11 +120,11 @@ final class Router {
     }
 
     /** Returns how long ago a usable leader replaced the one in {@code selection}, or -1 if none has. */
-    long getLeaderChangeAge(Selection selection) {
+    public long getLeaderChangeAge(Selection selection) {
         ShardMap.Route route = shardMap.getRoute(selection.shard());
         NodeState leader = route.leader();
         boolean isReplaced = leader != null && leader != selection.leader() && !leader.isSuspected();
-        return isReplaced ? poller.getTimeNanos() - route.changeNanos() : -1;
+        return isReplaced ? deadlines.getTimeNanos() - route.changeNanos() : -1;
     }
 
     /** Asks the standby, which is the first to know of a takeover, for the shard's leader. It may have failed too. */
@@ -124,46 +132,24 @@ final class Router {
         NodeState standby = shardMap.getRoute(selection.shard()).standby();
         NodeState source =
                 standby == null || standby.isSuspected() ? selectNextNode(standby, selection.leader()) : standby;
-        source.detectSilence(0, poller.getTimeNanos());
-        // Thousands of workers may each be waiting with one request, and must not overload the standby together.
-        long minIntervalNanos = MIN_REFRESH_NANOS * BUSY_TASK_COUNT / Math.max(1, poller.countTasks(BUSY_TASK_COUNT));
-        probeNode(source, selection.shard(), Math.max(minIntervalNanos, intervalNanos));
-    }
-
-    /** Sends the probes that an attempt, unanswered since {@code sendNanos}, justifies. */
-    void checkLiveness(Selection selection, long sendNanos) {
-        long nowNanos = poller.getTimeNanos();
-        long ageNanos = nowNanos - sendNanos;
-        long intervalNanos = Math.max(NodeState.SILENCE_NANOS, ageNanos / PROBES_PER_ATTEMPT_AGE);
-        if (selection.node().detectSilence(sendNanos, nowNanos)) {
-            probeNode(selection.node(), selection.shard(), intervalNanos);
-        }
-        NodeState leader = selection.leader();
-        if (leader != null && leader.isSuspected()) {
-            refreshRoute(selection, Math.max(MIN_REFRESH_NANOS, ageNanos / REFRESHES_PER_ATTEMPT_AGE));
-        } else if (leader != null && ageNanos >= STANDBY_PROBE_AGE_NANOS) {
-            // A leader that is partitioned from its peers answers probes and does not know that it was replaced.
-            refreshRoute(selection, intervalNanos);
-        }
+        source.checkResponsiveness(0, deadlines.getTimeNanos());
+        probeNode(source, selection.shard(), intervalNanos);
     }
 
     /** Sends one attempt, and passes its response to {@code handler}. The result is for {@link #cancelIfUnsent}. */
-    CompletableFuture<Response> send(
+    public CompletableFuture<Response> send(
             Selection selection, Request request, long timeoutNanos, Consumer<Response> handler) {
         NodeState node = selection.node();
-        long sendNanos = poller.getTimeNanos();
+        long sendNanos = deadlines.getTimeNanos();
         CompletableFuture<Response> call;
         try {
             call = readFallback != null && node == fallbackNode
-                    ? readFallback.handle(request)
+                    ? readFallback.handle(Requests.limitTimeout(request, timeoutNanos))
                     : transport.send(node.getAddress(), request, timeoutNanos);
         } catch (RuntimeException e) {
             call = CompletableFuture.failedFuture(e);
         }
         call.whenComplete((response, error) -> {
-            if (error != null || mayCauseResend(response)) {
-                poller.requestFrequentScans();
-            }
             if (error != null || response.getResultCase() == Response.ResultCase.RESULT_NOT_SET) {
                 handler.accept(Failures.newResponse(
                         FailureCode.INTERNAL,
@@ -179,17 +165,12 @@ final class Router {
         return call;
     }
 
-    private static boolean mayCauseResend(Response response) {
-        return (response.hasFailure() && response.getFailure().getOutcomeClass() != OutcomeClass.REFUSED)
-                || !response.getLeaderAddress().isEmpty();
-    }
-
-    void cancelIfUnsent(CompletableFuture<Response> call) {
+    public void cancelIfUnsent(CompletableFuture<Response> call) {
         transport.cancelIfUnsent(call);
     }
 
     private void observeResponse(Selection selection, Response response, long sendNanos) {
-        long nowNanos = poller.getTimeNanos();
+        long nowNanos = deadlines.getTimeNanos();
         if (!response.getLeaderAddress().isEmpty()) {
             shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
         } else if (Failures.hasCode(response, FailureCode.UNREACHABLE)
@@ -211,20 +192,20 @@ final class Router {
     /** Returns whether {@code node} is not suspected, and otherwise probes it so that it can recover. */
     private boolean checkUsable(NodeState node) {
         if (node.isSuspected()) {
-            probeNode(node, ShardMap.UNKNOWN_SHARD, NodeState.SILENCE_NANOS);
+            probeNode(node, ShardMap.UNKNOWN_SHARD, NodeState.PROBE_DELAY_NANOS);
             return false;
         }
         return true;
     }
 
     /** Tests {@code node} and refreshes the route of {@code shard}, at a limited rate. Nodes answer from memory. */
-    private void probeNode(NodeState node, int shard, long minIntervalNanos) {
-        if (node != fallbackNode && node.tryStartProbe(shard, poller.getTimeNanos(), minIntervalNanos)) {
-            poller.requestFrequentScans();
+    void probeNode(NodeState node, int shard, long minIntervalNanos) {
+        if (node != fallbackNode && node.tryStartProbe(shard, deadlines.getTimeNanos(), minIntervalNanos)) {
+
             // The caller may hold a lock.
             eventLoop.execute(() -> send(
-                    new Selection(node, ShardMap.UNKNOWN_SHARD, null),
-                    shardMap.isRefreshDue(poller.getTimeNanos())
+                    new Selection(node, ShardMap.UNKNOWN_SHARD, null, node.getLatency(Requests.Kind.NODE, false)),
+                    shardMap.isRefreshDue(deadlines.getTimeNanos())
                             ? STATUS_REQUEST
                             : Requests.newProbe(node.takeRequestedShards()),
                     PROBE_TIMEOUT_NANOS,

@@ -1,4 +1,4 @@
-package io.varve.client;
+package io.varve.client.internal.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,7 @@
-package io.varve.client;
+package io.varve.client.internal.staging;
 
+import io.varve.client.internal.call.Operation;
+import io.varve.client.internal.call.OperationFactory;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.RenewTransaction;
 import io.varve.protocol.v1.Request;
@@ -10,47 +12,54 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** Renews one lease until it is stopped, the lease is lost or the client is closed. Thread-safe. */
-final class LeaseRenewer {
+public final class LeaseRenewer {
     private static final int RENEWALS_PER_LEASE = 4;
 
     /** A re-send extends no lease if only its reply was lost, so a new renewal replaces the oldest pending one. */
     private static final int MAX_PENDING_RENEWALS = 3;
 
-    private final Database database;
+    private final OperationFactory operations;
+    private final String database;
     private final RenewTransaction renewal;
     private final EventLoop eventLoop;
     private final long intervalNanos;
-    private final Queue<Call.Operation> recentRenewals = new ArrayDeque<>();
+    private final Queue<Operation> recentRenewals = new ArrayDeque<>();
     private volatile boolean isStopped;
 
-    LeaseRenewer(Database database, TransactionHandle handle, Duration lease) {
+    public LeaseRenewer(
+            OperationFactory operations,
+            EventLoop eventLoop,
+            String database,
+            TransactionHandle handle,
+            Duration lease) {
+        this.operations = operations;
         this.database = database;
         this.renewal = RenewTransaction.newBuilder().setTransaction(handle).build();
-        this.eventLoop = database.getDispatcher().getEnvironment().newEventLoop();
+        this.eventLoop = eventLoop;
         this.intervalNanos = lease.toNanos() / RENEWALS_PER_LEASE;
     }
 
-    void start() {
+    public void start() {
         eventLoop.schedule(intervalNanos, this::renewLease);
     }
 
-    void stop() {
+    public void stop() {
         isStopped = true;
     }
 
-    Request.Builder newRequest() {
-        return Request.newBuilder().setDatabase(database.getName()).setRenewTransaction(renewal);
+    public Request.Builder newRequest() {
+        return Request.newBuilder().setDatabase(database).setRenewTransaction(renewal);
     }
 
     private void renewLease() {
-        if (isStopped || database.getDispatcher().getPoller().isClosed()) {
+        if (isStopped || operations.isClosed()) {
             return;
         }
         eventLoop.schedule(intervalNanos, this::renewLease);
         if (recentRenewals.size() == MAX_PENDING_RENEWALS) {
             recentRenewals.remove().abort("A later renewal replaced this one");
         }
-        Call.Operation operation = database.getDispatcher().startMutationOperation(newRequest(), null);
+        Operation operation = operations.startMutation(newRequest(), null);
         recentRenewals.add(operation);
         operation.getResponse().thenAccept(this::handleResponse);
     }

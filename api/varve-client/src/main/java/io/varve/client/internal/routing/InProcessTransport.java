@@ -1,4 +1,4 @@
-package io.varve.client;
+package io.varve.client.internal.routing;
 
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
@@ -8,7 +8,7 @@ import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 
 /** Passes every request to one handler. The client's own deadline bounds the wait. */
-record InProcessTransport(RequestHandler handler) implements Transport {
+public record InProcessTransport(RequestHandler handler) implements Transport {
     @Override
     public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
         return handler.handle(Requests.limitTimeout(request, timeoutNanos));

@@ -1,4 +1,4 @@
-package io.varve.client;
+package io.varve.client.internal.call;
 
 import io.varve.protocol.Failures;
 import io.varve.protocol.v1.CommitReceipt;
@@ -7,17 +7,16 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Response;
-import java.util.function.Supplier;
 
 /** Rule R11: decides what the responses to a mutation and to the resolve of its identity prove. */
-final class OutcomeClassifier {
+public final class OutcomeClassifier {
     enum Verdict {
         SUCCEEDED,
         /** A plain error: no attempt had an effect or ever will. */
         REJECTED,
         /** This request had no effect, but another call with its key may have. Only resolving the key can tell. */
         KEY_UNRESOLVED,
-        /** The {@link Job} of the request commits again, or resolves its identity before it fails. */
+        /** The job of the request commits again, or resolves its identity before it fails. */
         RETRYABLE_CONFLICT,
         IDENTITY_REUSED,
         UNCERTAIN
@@ -62,7 +61,7 @@ final class OutcomeClassifier {
      * Returns what {@code failure} means for all runs of a job, given the response to a resolve of its identity: a plain
      * error, {@code ALREADY_COMMITTED}, or an uncertain outcome.
      */
-    static Failure applyResolution(Failure failure, Response resolution) {
+    public static Failure applyResolution(Failure failure, Response resolution) {
         OutcomeReport report = resolution.getOutcome();
         if (report.getResponse().hasReceipt()) {
             CommitReceipt receipt = report.getResponse().getReceipt();
@@ -87,19 +86,22 @@ final class OutcomeClassifier {
                         .build();
     }
 
-    static Failure reclassifyFailure(Failure failure, OutcomeClass outcomeClass) {
+    public static Failure reclassifyFailure(Failure failure, OutcomeClass outcomeClass) {
         return failure.toBuilder().setOutcomeClass(outcomeClass).build();
     }
 
-    /** Returns the exception for {@code failure}, whose outcome class must cover every attempt of {@code identity}. */
-    static VarveException newException(String database, Supplier<RequestIdentity> identity, Failure failure) {
-        return switch (failure.getOutcomeClass()) {
-            case REFUSED, INVALID, NOT_ADMITTED -> RejectedException.fromFailure(failure);
-            case IDENTITY_REUSED ->
-                failure.getCode() == FailureCode.ALREADY_COMMITTED
-                        ? new AlreadyCommittedException(failure)
-                        : new RequestIdReusedException(failure);
-            case UNCERTAIN, UNRECOGNIZED -> new UncertainOutcomeException(database, identity.get(), failure);
+    /** Returns whether {@code code} describes the state of the cluster and not the request. */
+    public static boolean isTransient(FailureCode code) {
+        return switch (code) {
+            case LEADERSHIP_LOST,
+                    CONNECTION_LOST,
+                    TIMEOUT,
+                    NOT_LEADER,
+                    OVERLOADED,
+                    UNREACHABLE,
+                    STORE_UNAVAILABLE,
+                    UPLOAD_REQUIRED -> true;
+            default -> false;
         };
     }
 }

@@ -1,7 +1,11 @@
-package io.varve.client;
+package io.varve.client.internal.call;
 
-import io.varve.client.OutcomeClassifier.Verdict;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.client.internal.call.OutcomeClassifier.Verdict;
+import io.varve.client.internal.flow.DeadlineQueue;
+import io.varve.client.internal.flow.Waiter;
 import io.varve.protocol.Failures;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeClass;
@@ -10,29 +14,38 @@ import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps of any mutation: get the log position if it has a key (R10), send it, and resolve the key if a plain error
+ * The steps of any mutation: get the log position if it has a key (R10), send it, and resolve its identity if a plain error
  * needs that (R11). In the final response, the outcome class covers the whole call and not just one attempt.
  */
-final class MutationOperation implements Call.Operation, Poller.Task {
-    private final Dispatcher dispatcher;
+public final class MutationOperation implements Operation, Waiter {
+    private final OperationFactory operations;
+    private final CallContext context;
     private final boolean hasCallerId;
     private final boolean hasKey;
     private final long deadlineNanos;
     private final CompletableFuture<Response> response = new CompletableFuture<>();
     private volatile Request request;
-    // Guarded by this.
+
+    @GuardedBy("this")
+    private @Nullable Cancellable timer;
+
+    @GuardedBy("this")
     private @Nullable RetryLoop currentStep;
+
+    @GuardedBy("this")
     private @Nullable String abortReason;
 
-    MutationOperation(Dispatcher dispatcher, Request request, boolean hasCallerId) {
-        this.dispatcher = dispatcher;
+    MutationOperation(OperationFactory operations, CallContext context, Request request, boolean hasCallerId) {
+        this.operations = operations;
+        this.context = context;
         this.request = request;
         this.hasCallerId = hasCallerId;
         hasKey = !request.getIdempotencyKey().isEmpty();
-        deadlineNanos = dispatcher.computeDeadline();
+        deadlineNanos = context.computeDeadline();
     }
 
     /**
@@ -45,24 +58,34 @@ final class MutationOperation implements Call.Operation, Poller.Task {
         if (localFailure != null) {
             handleResponse(localFailure, false);
         } else if (hasKey && !hasLogPosition) {
-            dispatcher.getPoller().addTask(this);
-            dispatcher.fetchLogPosition(request.getDatabase()).thenAccept(this::handleLogPosition);
-        } else if (dispatcher.hasConnected()) {
-            runStep(request, this::handleResponse);
+            startDeadlineTimer();
+            operations.fetchLogPosition(request.getDatabase()).thenAccept(this::handleLogPosition);
+        } else if (context.router().hasConnected()) {
+            runStep(request, this::handleStepResponse);
         } else {
-            dispatcher.getPoller().addTask(this);
-            dispatcher.discoverCluster().thenAccept(this::handleDiscovery);
+            startDeadlineTimer();
+            operations.discoverCluster().thenAccept(this::handleDiscovery);
+        }
+    }
+
+    /** Enforces the deadline during the wait for a shared request. Each later step enforces it itself. */
+    private void startDeadlineTimer() {
+        synchronized (this) {
+            timer = context.deadlines().setTimer(deadlineNanos, this);
+        }
+        if (context.deadlines().isClosed()) {
+            abort(DeadlineQueue.CLOSED_REASON);
         }
     }
 
     private void handleDiscovery(Response status) {
-        if (dispatcher.hasConnected()) {
-            runStep(request, this::handleResponse);
-        } else if (RetryPolicy.isTransient(status.getFailure().getCode())
+        if (context.router().hasConnected()) {
+            runStep(request, this::handleStepResponse);
+        } else if (OutcomeClassifier.isTransient(status.getFailure().getCode())
                 && !response.isDone()
-                && !dispatcher.isConnectTimeoutExceeded(deadlineNanos)) {
+                && context.deadlines().getTimeNanos() < context.applyConnectTimeout(deadlineNanos)) {
             // The shared request had the deadline of an earlier call.
-            dispatcher.discoverCluster().thenAccept(this::handleDiscovery);
+            operations.discoverCluster().thenAccept(this::handleDiscovery);
         } else {
             failBeforeSend(FailureCode.UNREACHABLE, status.getFailure().getMessage());
         }
@@ -90,34 +113,43 @@ final class MutationOperation implements Call.Operation, Poller.Task {
         request = request.toBuilder()
                 .setLogPosition(position.getLogStatus().getLogPosition())
                 .build();
-        runStep(request, this::handleResponse);
+        runStep(request, this::handleStepResponse);
+    }
+
+    private void handleStepResponse(Response lastResponse, boolean hasUncertainAttempt) {
+        boolean wasOnlyShed = !hasUncertainAttempt && Failures.hasCode(lastResponse, FailureCode.OVERLOADED);
+        if (wasOnlyShed && isSingleCommit() && (hasKey || hasCallerId)) {
+            resolveIdentity(lastResponse, operations::startShedResolve);
+        } else {
+            handleResponse(lastResponse, hasUncertainAttempt);
+        }
     }
 
     private void handleResponse(Response lastResponse, boolean hasUncertainAttempt) {
         Verdict verdict = OutcomeClassifier.classifyResponse(lastResponse, hasKey, hasCallerId, hasUncertainAttempt);
         switch (verdict) {
             case SUCCEEDED, REJECTED, RETRYABLE_CONFLICT, IDENTITY_REUSED -> complete(lastResponse);
-            case KEY_UNRESOLVED -> resolveKey(lastResponse);
+            case KEY_UNRESOLVED -> resolveIdentity(lastResponse, RetryLoop::start);
             case UNCERTAIN -> completeAsUncertain(lastResponse.getFailure());
         }
     }
 
-    private void resolveKey(Response rejection) {
-        // A new id leaves the caller's id usable for a corrected request.
+    private void resolveIdentity(Response rejection, Consumer<RetryLoop> starter) {
+        // With a key, a new id leaves the caller's id usable for a corrected request.
         Request resolve = Request.newBuilder()
                 .setDatabase(request.getDatabase())
-                .setRequestId(dispatcher.generateRequestId())
+                .setRequestId(hasKey ? operations.generateRequestId() : request.getRequestId())
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setLogPosition(request.getLogPosition())
                 .setResolve(Resolve.newBuilder()
                         .setExemptOwner(request.getCommit().getTransaction().getOwner()))
                 .build();
-        if (Dispatcher.findViolation(resolve) != null) {
+        if (OperationFactory.findViolation(resolve) != null) {
             // No commit can exist under an invalid database name.
             complete(rejection);
             return;
         }
-        runStep(resolve, (resolution, hasUncertainAttempt) -> {
+        runStep(resolve, starter, (resolution, hasUncertainAttempt) -> {
             Failure failure = OutcomeClassifier.applyResolution(rejection.getFailure(), resolution);
             if (failure.hasExistingCommit() && rejection.getFailure().getOutcomeClass() != OutcomeClass.INVALID) {
                 compareWithCommit();
@@ -139,57 +171,55 @@ final class MutationOperation implements Call.Operation, Poller.Task {
     }
 
     private void runStep(Request stepRequest, BiConsumer<Response, Boolean> handler) {
-        RetryLoop step = dispatcher.newRetryLoop(stepRequest, deadlineNanos);
+        runStep(stepRequest, RetryLoop::start, handler);
+    }
+
+    private void runStep(Request stepRequest, Consumer<RetryLoop> starter, BiConsumer<Response, Boolean> handler) {
+        // With a key or a caller's id, an eviction would be uncertain (R11).
+        RetryLoop step =
+                new RetryLoop(context, stepRequest, deadlineNanos, !hasKey && !hasCallerId && isSingleCommit());
         String reason;
         synchronized (this) {
+            cancelTimer();
             currentStep = step;
             reason = abortReason;
         }
         step.getResponse().thenAccept(result -> handler.accept(result, step.hasUncertainAttempt()));
-        Throttle throttle = dispatcher.findThrottle(stepRequest);
         if (reason != null) {
             step.abort(reason);
-        } else if (throttle == null) {
-            step.start();
         } else {
-            throttle.startStep(step, request.getDatabase(), isEvictable(), deadlineNanos);
+            starter.accept(step);
         }
     }
 
-    /** With a key or a caller's id, an early failure would be uncertain (R11). In a transaction, it would waste work. */
-    private boolean isEvictable() {
-        return !hasKey
-                && !hasCallerId
-                && request.hasCommit()
-                && !request.getCommit().hasTransaction();
+    private boolean isSingleCommit() {
+        return request.hasCommit() && !request.getCommit().hasTransaction();
     }
 
     private void completeAsUncertain(Failure failure) {
         complete(Failures.newResponse(failure.toBuilder().setOutcomeClass(OutcomeClass.UNCERTAIN)));
     }
 
+    private synchronized void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
     private void complete(Response finalResponse) {
+        cancelTimer();
         if (!response.isDone()) {
-            dispatcher.recordOutcome(finalResponse);
+            context.counters().recordOutcome(finalResponse);
             response.complete(finalResponse);
         }
     }
 
-    /** Enforces the deadline during the wait for a shared request. Each later step enforces it itself. */
     @Override
-    public boolean poll(long nowNanos) {
-        synchronized (this) {
-            if (currentStep != null) {
-                return false;
-            }
-        }
-        if (nowNanos >= deadlineNanos) {
-            failBeforeSend(
-                    FailureCode.UNREACHABLE,
-                    "No leader answered within the timeout of "
-                            + dispatcher.getTimeout().toMillis() + " ms");
-        }
-        return !response.isDone();
+    public void wakeUp() {
+        failBeforeSend(
+                FailureCode.UNREACHABLE,
+                "No leader answered within the timeout of "
+                        + context.options().timeout().toMillis() + " ms");
     }
 
     @Override
@@ -202,9 +232,7 @@ final class MutationOperation implements Call.Operation, Poller.Task {
         return response;
     }
 
-    @Override
-    public VarveException toException(Failure failure) {
-        return OutcomeClassifier.newException(
-                request.getDatabase(), () -> RequestIdentity.fromRequest(request), failure);
+    public Request getRequest() {
+        return request;
     }
 }

@@ -1,9 +1,9 @@
-package io.varve.client;
+package io.varve.client.internal.flow;
 
 import java.util.concurrent.TimeUnit;
 
 /** The number of blocks that a scan may read ahead. */
-final class ScanWindow {
+public final class ScanWindow {
     /** The window grows as blocks are consumed, so that a scan that stops early wastes few requests. */
     private static final int MIN_BLOCK_COUNT = 256;
 
@@ -15,12 +15,12 @@ final class ScanWindow {
 
     private int blockCount = MIN_BLOCK_COUNT;
 
-    int getBlockCount() {
+    public int getBlockCount() {
         return blockCount;
     }
 
     /** Records a consumed read that started when the window had {@code startBlockCount} blocks. */
-    void recordRead(int startBlockCount, long latencyNanos) {
+    public void recordRead(int startBlockCount, long latencyNanos) {
         // On a saturated node, latency is proportional to the window.
         boolean isBelowTarget = latencyNanos * blockCount < TARGET_LATENCY_NANOS * startBlockCount;
         blockCount = isBelowTarget

@@ -1,5 +1,7 @@
-package io.varve.client;
+package io.varve.client.internal.call;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.client.internal.routing.ShardMap;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
@@ -52,7 +54,10 @@ final class LogPositionFetcher {
     private record Fetch(Request request, List<CompletableFuture<Response>> waiters) {}
 
     private final class ShardQueue {
+        @GuardedBy("this")
         private boolean isInFlight;
+
+        @GuardedBy("this")
         private @Nullable Fetch nextFetch;
 
         CompletableFuture<Response> joinNextFetch(Request request) {

@@ -1,4 +1,4 @@
-package io.varve.client;
+package io.varve.client.internal.staging;
 
 import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** The uncompressed blocks of one batch. */
-final class BatchBuilder {
+public final class BatchBuilder {
     /** A batch ends with the block that reaches this size, so blocks of 4 MB travel alone. */
     private static final int TARGET_BYTES = 3 << 20;
 
@@ -22,34 +22,34 @@ final class BatchBuilder {
 
     /** One block, whose array no one else changes. */
     @SuppressWarnings("ArrayRecordComponent")
-    record RawBlock(String table, byte[] content, ByteString metadata, UnaryOperator<byte[]> compressor) {}
+    public record RawBlock(String table, byte[] content, ByteString metadata, UnaryOperator<byte[]> compressor) {}
 
     private final List<RawBlock> blocks = new ArrayList<>();
     private long contentBytes;
     private long metadataBytes;
 
-    void addBlock(RawBlock block) {
+    public void addBlock(RawBlock block) {
         blocks.add(block);
         contentBytes += block.content().length;
         metadataBytes += block.metadata().size();
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return blocks.isEmpty();
     }
 
-    boolean isFull() {
+    public boolean isFull() {
         return contentBytes >= TARGET_BYTES
                 || metadataBytes >= TARGET_METADATA_BYTES
                 || blocks.size() >= Limits.MAX_BLOCKS_PER_BATCH;
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return contentBytes + metadataBytes;
     }
 
     /** Hashes the blocks, compresses them if {@code includesData} is set, and releases their uncompressed bytes. */
-    Batch encodeBatch(int index, boolean includesData) {
+    public Batch encodeBatch(int index, boolean includesData) {
         Map<String, TableChange.Builder> changes = new LinkedHashMap<>();
         for (RawBlock block : blocks) {
             NewBlock.Builder encoded = includesData

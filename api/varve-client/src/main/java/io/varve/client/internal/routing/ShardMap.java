@@ -1,36 +1,46 @@
-package io.varve.client;
+package io.varve.client.internal.routing;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.ShardDescriptor;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The known nodes and shard leaders. It may be stale, which costs only time because any node forwards any request. */
-final class ShardMap {
+public final class ShardMap {
     /** {@code changeNanos} is when the client learned of this leader. */
     record Route(@Nullable NodeState leader, @Nullable NodeState standby, long epoch, long changeNanos) {
         static final Route UNKNOWN = new Route(null, null, 0, 0);
     }
 
-    static final int UNKNOWN_SHARD = -1;
+    public static final int UNKNOWN_SHARD = -1;
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final List<String> endpoints;
     private volatile List<NodeState> nodes;
     private volatile AtomicReferenceArray<Route> routes = new AtomicReferenceArray<>(0);
     private volatile long nextRefreshNanos;
+
+    @GuardedBy("this")
+    private final Map<String, NodeState> nodesByAddress = new LinkedHashMap<>();
+
+    @GuardedBy("this")
     private String clusterId = "";
 
-    ShardMap(List<String> endpoints) {
+    public ShardMap(List<String> endpoints) {
         this.endpoints = endpoints;
-        nodes = endpoints.stream().map(NodeState::new).toList();
+        for (String endpoint : endpoints) {
+            nodesByAddress.put(endpoint, new NodeState(endpoint));
+        }
+        nodes = List.copyOf(nodesByAddress.values());
     }
 
     /** Returns the endpoints in their configured order, followed by the discovered nodes. */
@@ -38,7 +48,7 @@ final class ShardMap {
         return nodes;
     }
 
-    int getShard(Request request) {
+    public int getShard(Request request) {
         int shardCount = routes.length();
         boolean isKnown =
                 request.getListDatabases().getShard() < shardCount && Requests.getKind(request) != Requests.Kind.NODE;
@@ -79,6 +89,7 @@ final class ShardMap {
         }
     }
 
+    @GuardedBy("this")
     private void replaceRoutes(ClusterDescriptor cluster, boolean isSameCluster, long nowNanos) {
         nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
         clusterId = cluster.getClusterId();
@@ -93,11 +104,11 @@ final class ShardMap {
             usedNodes.add(route.standby());
         }
         routes = newRoutes;
-        nodes = nodes.stream()
-                .filter(node -> usedNodes.contains(node) || endpoints.contains(node.getAddress()))
-                .toList();
+        nodesByAddress.values().removeIf(node -> !usedNodes.contains(node) && !endpoints.contains(node.getAddress()));
+        nodes = List.copyOf(nodesByAddress.values());
     }
 
+    @GuardedBy("this")
     private Route mergeRoute(Route known, ShardDescriptor reported, long nowNanos) {
         if (reported.getEpoch() < known.epoch()) {
             return known;
@@ -110,17 +121,17 @@ final class ShardMap {
                 leader == known.leader() ? known.changeNanos() : nowNanos);
     }
 
+    @GuardedBy("this")
     private @Nullable NodeState findOrAddNode(String address) {
         if (address.isEmpty()) {
             return null;
         }
-        for (NodeState node : nodes) {
-            if (node.getAddress().equals(address)) {
-                return node;
-            }
+        NodeState node = nodesByAddress.get(address);
+        if (node == null) {
+            node = new NodeState(address);
+            nodesByAddress.put(address, node);
+            nodes = List.copyOf(nodesByAddress.values());
         }
-        NodeState node = new NodeState(address);
-        nodes = Stream.concat(nodes.stream(), Stream.of(node)).toList();
         return node;
     }
 }

@@ -1,5 +1,6 @@
-package io.varve.client;
+package io.varve.client.internal.staging;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** Bounds the memory of the batches that all transactions of a client have in flight. Thread-safe. */
-final class StagingBudget {
+public final class StagingBudget {
     private record Waiter(long byteCount, CompletableFuture<Void> grant) {}
 
     /** At a quarter of a second for each batch, this sustains 1 GB/s. */
@@ -15,16 +16,18 @@ final class StagingBudget {
 
     private final long maxBytes;
 
-    // Guarded by this.
+    @GuardedBy("this")
     private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private long usedBytes;
 
-    StagingBudget(long maxBytes) {
+    public StagingBudget(long maxBytes) {
         this.maxBytes = Math.min(maxBytes, MAX_USEFUL_BYTES);
     }
 
     /** Reserves {@code byteCount} bytes, in order of arrival. One batch alone always fits. */
-    synchronized CompletableFuture<Void> acquireBytes(long byteCount) {
+    public synchronized CompletableFuture<Void> acquireBytes(long byteCount) {
         if (waiters.isEmpty() && tryReserve(byteCount)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -33,7 +36,7 @@ final class StagingBudget {
         return waiter.grant();
     }
 
-    void releaseBytes(long byteCount) {
+    public void releaseBytes(long byteCount) {
         List<Waiter> granted = new ArrayList<>();
         synchronized (this) {
             usedBytes -= byteCount;
@@ -44,6 +47,7 @@ final class StagingBudget {
         granted.forEach(waiter -> waiter.grant().complete(null));
     }
 
+    @GuardedBy("this")
     private boolean tryReserve(long byteCount) {
         boolean fits = usedBytes == 0 || usedBytes + byteCount <= maxBytes;
         usedBytes += fits ? byteCount : 0;

@@ -1,37 +1,53 @@
-package io.varve.client;
+package io.varve.client.internal.routing;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.client.internal.flow.LatencyEstimator;
+import io.varve.protocol.Requests;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The client's failure detector for one node. A node is suspected after a connection failure, or when it answers
- * neither requests nor a probe. One lost packet can cause that, so it counts as unreachable only after a longer silence.
- * Any reply ends both states. Times are on the {@link Poller}'s clock.
+ * neither requests nor a probe. One lost packet can cause that, so it counts as unreachable only after a longer time.
+ * Any reply ends both states. Times are on the deadline queue's clock.
  */
-final class NodeState {
-    /** The silence after which a node is probed, and the further silence after which it is suspected. */
-    static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+public final class NodeState {
+    /** The time without a reply after which a node is probed, and the further time after which it is suspected. */
+    public static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Brings the silence to 700 ms, which exceeds two consecutive TCP retransmission timeouts. */
+    /** Brings the total to 700 ms, which exceeds two consecutive TCP retransmission timeouts. */
     private static final long UNREACHABLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long MIN_MUTATION_LOSS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Most reads are answered from memory, so their mean says little about one that needs the store. */
+    private static final long MIN_READ_LOSS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final String address;
+    private final LatencyEstimator mutationLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
+    private final LatencyEstimator uploadLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
+    private final LatencyEstimator readLatency = new LatencyEstimator(MIN_READ_LOSS_TIMEOUT_NANOS);
+    private final LatencyEstimator blockReadLatency = new LatencyEstimator(MIN_READ_LOSS_TIMEOUT_NANOS);
     private volatile boolean isSuspected;
     private volatile long lastReplyNanos = -1;
     private volatile long unreachableFromNanos;
     /** The latency of the last answered probe, or of a later request that was faster. It includes the link's queues. */
     private volatile long roundTripNanos;
 
-    private volatile long transferLatencyNanos;
-    private volatile long lastRefusalNanos = Long.MIN_VALUE / 2;
-    // Guarded by this.
+    @GuardedBy("this")
     private final BitSet requestedShards = new BitSet();
+
+    @GuardedBy("this")
     private boolean isProbePending;
-    private long probeStartNanos = -SILENCE_NANOS;
-    private long probeIntervalNanos = SILENCE_NANOS;
+
+    @GuardedBy("this")
+    private long probeStartNanos = -PROBE_DELAY_NANOS;
+
+    @GuardedBy("this")
+    private long probeIntervalNanos = PROBE_DELAY_NANOS;
 
     NodeState(String address) {
         this.address = address;
@@ -41,7 +57,7 @@ final class NodeState {
         return address;
     }
 
-    boolean isSuspected() {
+    public boolean isSuspected() {
         return isSuspected;
     }
 
@@ -49,22 +65,12 @@ final class NodeState {
         return isSuspected && nowNanos >= unreachableFromNanos;
     }
 
-    /** Returns the latency of the last successful request with blocks, which includes its wait behind earlier ones. */
-    long getTransferLatencyNanos() {
-        return transferLatencyNanos;
-    }
-
-    void recordTransferLatency(long latencyNanos) {
-        transferLatencyNanos = latencyNanos;
-    }
-
-    /** Returns when the node last answered {@code OVERLOADED}, for any shard. */
-    long getLastRefusalNanos() {
-        return lastRefusalNanos;
-    }
-
-    void recordRefusal(long nowNanos) {
-        lastRefusalNanos = nowNanos;
+    /** {@code isBulk} is whether the node itself transfers the request's blocks to or from the store. */
+    LatencyEstimator getLatency(Requests.Kind kind, boolean isBulk) {
+        if (kind == Requests.Kind.MUTATION) {
+            return isBulk ? uploadLatency : mutationLatency;
+        }
+        return isBulk ? blockReadLatency : readLatency;
     }
 
     void recordReply(boolean isProbe, long sendNanos, long nowNanos) {
@@ -83,14 +89,14 @@ final class NodeState {
     }
 
     /** Returns whether a request sent at {@code sendNanos} justifies a probe, and suspects the node if one is overdue. */
-    boolean detectSilence(long sendNanos, long nowNanos) {
-        if (nowNanos - Math.max(sendNanos, lastReplyNanos) < SILENCE_NANOS) {
+    boolean checkResponsiveness(long sendNanos, long nowNanos) {
+        if (nowNanos - Math.max(sendNanos, lastReplyNanos) < PROBE_DELAY_NANOS) {
             return false;
         }
         synchronized (this) {
             if (!isSuspected
                     && isProbePending
-                    && nowNanos - probeStartNanos >= Math.max(SILENCE_NANOS, 2 * roundTripNanos)) {
+                    && nowNanos - probeStartNanos >= Math.max(PROBE_DELAY_NANOS, 2 * roundTripNanos)) {
                 unreachableFromNanos = nowNanos + UNREACHABLE_DELAY_NANOS;
                 isSuspected = true;
             }
@@ -127,6 +133,7 @@ final class NodeState {
             roundTripNanos = 0;
         }
         isProbePending = false;
-        probeIntervalNanos = isSuspected ? Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS) : SILENCE_NANOS;
+        probeIntervalNanos =
+                isSuspected ? Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS) : PROBE_DELAY_NANOS;
     }
 }

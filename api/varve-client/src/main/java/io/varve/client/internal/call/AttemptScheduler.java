@@ -1,0 +1,311 @@
+package io.varve.client.internal.call;
+
+import com.google.common.primitives.Longs;
+import io.varve.client.internal.flow.LatencyEstimator;
+import io.varve.client.internal.flow.RetryBudget;
+import io.varve.client.internal.flow.Window;
+import io.varve.client.internal.routing.NodeState;
+import io.varve.client.internal.routing.Router;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when and where one request is sent next, and holds what it waits for: a permit of a window, a claim on the retry
+ * budget, or a change of its route (docs/java-client.md). Its {@link RetryLoop} guards it.
+ */
+final class AttemptScheduler {
+    /** A node that answers probes is waiting for the store, where a re-send would only add load. */
+    private static final long FIRST_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long TRANSFER_NANOS_PER_BYTE = 200;
+    private static final int MAX_LOSS_RESEND_COUNT = 2;
+
+    /** The time that a node gets to answer or redirect its pending requests after the leader changed. */
+    private static final long LEADER_CHANGE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final CallContext context;
+    private final Router router;
+    private final Request request;
+    private final Window.Sender sender;
+    private final long startNanos;
+    private final long deadlineNanos;
+
+    private @Nullable Attempt latestAttempt;
+    private Window.@Nullable Permit permit;
+    private boolean isPermitUsed;
+    private RetryBudget.@Nullable Claim claim;
+    private @Nullable Cancellable routeWatch;
+    private long wakeNanos;
+    private long backoffNanos;
+    private int stallCount;
+    private int lossResendCount;
+
+    AttemptScheduler(CallContext context, Request request, long deadlineNanos, Window.Sender sender) {
+        this.context = context;
+        this.request = request;
+        this.deadlineNanos = deadlineNanos;
+        this.sender = sender;
+        router = context.router();
+        startNanos = context.deadlines().getTimeNanos();
+    }
+
+    /** Returns the attempt that the caller must send now, if any, and updates {@link #getWakeNanos}. */
+    @Nullable
+    Attempt selectAttempt(long nowNanos, boolean hasUncertainAttempt) {
+        wakeNanos = deadlineNanos;
+        Attempt previous = latestAttempt;
+        Attempt attempt;
+        if (previous == null) {
+            attempt = sendWithPermit(router.selectNode(request, null), nowNanos);
+        } else if (previous.failureCode == null) {
+            attempt = replacePendingAttempt(previous, nowNanos);
+        } else if (previous.failureCode == FailureCode.OVERLOADED) {
+            attempt = replaceShedAttempt(previous, nowNanos, hasUncertainAttempt);
+        } else {
+            attempt = replaceFailedAttempt(previous, nowNanos);
+        }
+        if (attempt != null) {
+            abandonLatestAttempt();
+            latestAttempt = attempt;
+            Router.Selection selection = attempt.selection;
+            wakeNanos = selection.isLeaderSuspected() ? nowNanos : nowNanos + computeOverdueAge(selection);
+        }
+        return attempt;
+    }
+
+    /** Returns when {@link #selectAttempt} is due again if no event comes first. */
+    long getWakeNanos() {
+        return wakeNanos;
+    }
+
+    /** Returns the shed because of which the request needs a permit, if it does. */
+    @Nullable
+    Failure findWaitCause() {
+        return permit == null ? null : permit.getCause();
+    }
+
+    /** Returns whether overload is why the request is not in flight. */
+    boolean isShed() {
+        return latestAttempt == null ? permit != null : latestAttempt.failureCode == FailureCode.OVERLOADED;
+    }
+
+    /** Records that {@code attempt} got the first final response. */
+    void recordCompletion(Attempt attempt, long nowNanos) {
+        LatencyEstimator latency = attempt.selection.latency();
+        if (!request.hasWatch()) {
+            latency.recordResponse(attempt.sendNanos, nowNanos);
+        }
+        context.flow().getRetryBudget().recordCompletion(request, attempt.isClaimed);
+        if (permit != null) {
+            permit.recordCompletion(attempt.sendNanos);
+        } else if (needsPermit()) {
+            context.flow().recordUnlimitedCompletion(latency, request.getDatabase());
+        }
+    }
+
+    /** Records a failure that is retried. */
+    void recordFailure(Attempt attempt, Failure failure, long nowNanos, boolean hasUncertainAttempt) {
+        // The shed of a duplicate does not change how many calls the node has admitted.
+        if (failure.getCode() == FailureCode.OVERLOADED && needsPermit() && !hasUncertainAttempt) {
+            context.flow().recordShed(attempt.selection.latency(), request.getDatabase(), failure, permit != null);
+            // The window limits these re-sends, and a long backoff would only delay the recovery.
+            backoffNanos = MIN_BACKOFF_NANOS;
+        } else {
+            releasePermit();
+            backoffNanos = Longs.constrainToRange(backoffNanos * 3 / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        }
+        cancelRouteWatch();
+        long minDelayNanos = Math.max(backoffNanos / 2, TimeUnit.MILLISECONDS.toNanos(failure.getRetryDelayMs()));
+        attempt.failureCode = failure.getCode();
+        attempt.retryNanos =
+                nowNanos + minDelayNanos + context.environment().getRandom().nextLong(minDelayNanos);
+    }
+
+    /** Releases everything that the request holds or waits for. */
+    void close() {
+        abandonLatestAttempt();
+        releasePermit();
+    }
+
+    /** A shed call keeps its permit during the node's retry delay, so that a small window also sends rarely. */
+    private @Nullable Attempt replaceShedAttempt(Attempt attempt, long nowNanos, boolean hasUncertainAttempt) {
+        if (!hasReached(attempt.retryNanos, nowNanos)) {
+            return null;
+        }
+        // Another node would only forward the request to the same overloaded leader.
+        NodeState node = attempt.selection.node();
+        Router.Selection selection =
+                router.selectNode(request, node == attempt.selection.leader() ? null : node, false);
+        if (hasUncertainAttempt || !needsPermit()) {
+            return sendWithClaim(selection, nowNanos);
+        }
+        if (isPermitUsed) {
+            releasePermit();
+        }
+        return sendWithPermit(selection, nowNanos);
+    }
+
+    private @Nullable Attempt replaceFailedAttempt(Attempt attempt, long nowNanos) {
+        watchRoute(attempt);
+        if (router.getLeaderChangeAge(attempt.selection) >= 0 && hasReached(attempt.sendNanos + 1, nowNanos)) {
+            // One redirect for each tick, because two nodes may name each other as the leader.
+            return new Attempt(router.selectNode(request, null), nowNanos, false);
+        }
+        if (!hasReached(attempt.retryNanos, nowNanos)) {
+            return null;
+        }
+        NodeState node = attempt.selection.node();
+        Router.Selection selection = router.selectNode(request, node);
+        boolean wasUnsent = attempt.failureCode == FailureCode.UNREACHABLE && node.isSuspected();
+        return wasUnsent ? new Attempt(selection, nowNanos, attempt.isClaimed) : sendWithClaim(selection, nowNanos);
+    }
+
+    private @Nullable Attempt replacePendingAttempt(Attempt attempt, long nowNanos) {
+        watchRoute(attempt);
+        NodeState node = attempt.selection.node();
+        NodeState leader = attempt.selection.leader();
+        long leaderChangeAgeNanos = router.getLeaderChangeAge(attempt.selection);
+        if (node.isSuspected()) {
+            if (leaderChangeAgeNanos >= 0) {
+                return new Attempt(router.selectNode(request, null), nowNanos, false);
+            }
+            if (node == leader && router.waitsForLeader(request, node)) {
+                return null;
+            }
+            Router.Selection alternative = router.selectNode(request, node);
+            if (!alternative.node().isSuspected()) {
+                return sendWithClaim(alternative, nowNanos);
+            }
+            wakeBy(nowNanos + Math.max(NodeState.PROBE_DELAY_NANOS, (nowNanos - attempt.sendNanos) / 8));
+        }
+        if (leader != null
+                && leaderChangeAgeNanos >= 0
+                && hasReached(nowNanos - leaderChangeAgeNanos + LEADER_CHANGE_GRACE_NANOS, nowNanos)) {
+            return sendWithClaim(router.selectNode(request, null), nowNanos);
+        }
+        Attempt resend = replaceStalledAttempt(attempt, nowNanos);
+        return resend == null && !node.isSuspected() ? replaceLostAttempt(attempt, nowNanos) : resend;
+    }
+
+    private @Nullable Attempt replaceStalledAttempt(Attempt attempt, long nowNanos) {
+        // A request that is not much older than those that the node is answering is only queued.
+        long stallNanos = ((FIRST_STALL_NANOS + computeExpectedDelay()) << stallCount)
+                + 2 * attempt.selection.latency().getRecentNanos();
+        if (!hasReached(attempt.sendNanos + stallNanos, nowNanos)) {
+            return null;
+        }
+        Attempt resend = sendWithClaim(router.selectNode(request, attempt.selection.node()), nowNanos);
+        stallCount += resend == null ? 0 : 1;
+        return resend;
+    }
+
+    private @Nullable Attempt replaceLostAttempt(Attempt attempt, long nowNanos) {
+        LatencyEstimator latency = attempt.selection.latency();
+        long timeoutNanos = latency.getLossTimeoutNanos() + computeExpectedDelay();
+        if (lossResendCount == MAX_LOSS_RESEND_COUNT
+                || permit != null
+                || !hasReached(attempt.sendNanos + timeoutNanos, nowNanos)) {
+            return null;
+        }
+        if (!latency.presumeLoss(attempt.sendNanos, nowNanos)
+                || !context.flow().getRetryBudget().tryChargeSpeculation(request)) {
+            wakeBy(nowNanos + (nowNanos - attempt.sendNanos) / 2);
+            return null;
+        }
+        lossResendCount++;
+        NodeState node = attempt.selection.node();
+        return new Attempt(
+                router.selectNode(request, attempt.selection.leader() == null ? node : null, false), nowNanos, false);
+    }
+
+    /** Returns null while the request waits in the window of {@code selection}. */
+    private @Nullable Attempt sendWithPermit(Router.Selection selection, long nowNanos) {
+        if (permit == null && needsPermit()) {
+            permit = context.flow()
+                    .requestPermit(selection.latency(), request.getDatabase(), startNanos, deadlineNanos, sender);
+        }
+        isPermitUsed = permit != null && permit.isGranted();
+        return permit == null || isPermitUsed ? new Attempt(selection, nowNanos, false) : null;
+    }
+
+    /** Returns null while the request waits for the retry budget. */
+    private @Nullable Attempt sendWithClaim(Router.Selection selection, long nowNanos) {
+        if (claim == null) {
+            claim = context.flow().getRetryBudget().claimResend(request, deadlineNanos, sender);
+        }
+        if (!claim.isGranted()) {
+            return null;
+        }
+        claim = null;
+        return new Attempt(selection, nowNanos, true);
+    }
+
+    private boolean needsPermit() {
+        return Requests.getKind(request) == Requests.Kind.MUTATION && !Requests.hasReservedCapacity(request);
+    }
+
+    /** Returns the time that this request takes in addition to a typical one. */
+    private long computeExpectedDelay() {
+        return TRANSFER_NANOS_PER_BYTE * request.getSerializedSize() + Requests.getWaitNanos(request);
+    }
+
+    private static long computeOverdueAge(Router.Selection selection) {
+        return Math.min(NodeState.PROBE_DELAY_NANOS, selection.latency().getLossTimeoutNanos());
+    }
+
+    /** Returns whether {@code timeNanos} has come, and otherwise asks for a wake-up then. */
+    private boolean hasReached(long timeNanos, long nowNanos) {
+        if (nowNanos < timeNanos) {
+            wakeBy(timeNanos);
+        }
+        return nowNanos >= timeNanos;
+    }
+
+    private void wakeBy(long timeNanos) {
+        wakeNanos = Math.min(wakeNanos, timeNanos);
+    }
+
+    private void watchRoute(Attempt attempt) {
+        if (routeWatch == null) {
+            boolean hasFailed = attempt.failureCode != null;
+            routeWatch = context.routeMonitor()
+                    .watchRoute(attempt.selection, hasFailed, hasFailed ? startNanos : attempt.sendNanos, sender);
+        }
+    }
+
+    private void abandonLatestAttempt() {
+        CompletableFuture<Response> call = latestAttempt == null ? null : latestAttempt.call;
+        if (call != null && !call.isDone()) {
+            router.cancelIfUnsent(call);
+        }
+        cancelRouteWatch();
+        if (claim != null) {
+            claim.cancel();
+            claim = null;
+        }
+    }
+
+    private void cancelRouteWatch() {
+        if (routeWatch != null) {
+            routeWatch.cancel();
+            routeWatch = null;
+        }
+    }
+
+    private void releasePermit() {
+        if (permit != null) {
+            permit.release();
+            permit = null;
+        }
+    }
+}

@@ -1,0 +1,268 @@
+package io.varve.client.internal.call;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.client.internal.flow.DeadlineQueue;
+import io.varve.client.internal.flow.Window;
+import io.varve.client.internal.routing.NodeState;
+import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one request, unchanged, until an attempt gets a final response or the deadline passes. A re-send leaves earlier
+ * attempts pending, and the first final response wins. No lock is held during a send or a completion.
+ */
+final class RetryLoop implements Operation, Window.Sender {
+    /** The time for which a replayed result waits for the original, which an attempt on another node may be about to get. */
+    private static final long REPLAY_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /**
+     * A shed mutation ends when its timeout divided by this remains. A later attempt would risk an uncertain outcome, and
+     * the resolve of a key needs the time.
+     */
+    private static final int SHED_MARGIN_DIVISOR = 8;
+
+    private static final int MAX_INTERNAL_FAILURES = 5;
+
+    private final CallContext context;
+    private final Request request;
+    private final long deadlineNanos;
+    private final boolean isEvictable;
+    private final long shedDeadlineNanos;
+    private final CompletableFuture<Response> response = new CompletableFuture<>();
+
+    @GuardedBy("this")
+    private final AttemptScheduler scheduler;
+
+    @GuardedBy("this")
+    private @Nullable Cancellable timer;
+
+    @GuardedBy("this")
+    private @Nullable Failure lastFailure;
+
+    @GuardedBy("this")
+    private @Nullable NodeState firstNode;
+
+    @GuardedBy("this")
+    private @Nullable Response replayedResult;
+
+    @GuardedBy("this")
+    private long replayDeadlineNanos;
+
+    @GuardedBy("this")
+    private boolean isStarted;
+
+    @GuardedBy("this")
+    private boolean isFinished;
+
+    @GuardedBy("this")
+    private int pendingCount;
+
+    @GuardedBy("this")
+    private int attemptCount;
+
+    @GuardedBy("this")
+    private int notAdmittedCount;
+
+    @GuardedBy("this")
+    private int internalFailureCount;
+
+    RetryLoop(CallContext context, Request request, long deadlineNanos, boolean isEvictable) {
+        this.context = context;
+        this.request = request;
+        this.deadlineNanos = deadlineNanos;
+        this.isEvictable = isEvictable;
+        long marginStartNanos = deadlineNanos - context.options().timeout().toNanos() / SHED_MARGIN_DIVISOR;
+        boolean hasMargin = Requests.getKind(request) == Requests.Kind.MUTATION
+                && context.deadlines().getTimeNanos() < marginStartNanos;
+        shedDeadlineNanos = hasMargin ? marginStartNanos : deadlineNanos;
+        scheduler = new AttemptScheduler(context, request, deadlineNanos, this);
+    }
+
+    @Override
+    public CompletableFuture<Response> getResponse() {
+        return response;
+    }
+
+    @Override
+    public boolean isEvictable() {
+        return isEvictable;
+    }
+
+    /** Returns whether any attempt lacks proof of non-admission. No attempt starts after the response is complete. */
+    synchronized boolean hasUncertainAttempt() {
+        return notAdmittedCount < attemptCount;
+    }
+
+    /** Enforces the deadline of a request that will {@link #start} later. */
+    void startDeadlineTimer() {
+        advance(false);
+    }
+
+    void start() {
+        advance(true);
+    }
+
+    @Override
+    public void wakeUp() {
+        advance(false);
+    }
+
+    @Override
+    public void abort(String reason) {
+        finish(Failures.newResponse(FailureCode.ABORTED, reason));
+    }
+
+    @Override
+    public void finish(Response result) {
+        Response finalResponse;
+        synchronized (this) {
+            isFinished = true;
+            cancelTimer();
+            scheduler.close();
+            finalResponse = replayedResult != null && result.hasFailure() ? replayedResult : result;
+        }
+        response.complete(finalResponse);
+    }
+
+    /** Finishes or sends an attempt if either is due, and sets the timer. */
+    private void advance(boolean isStarting) {
+        DeadlineQueue deadlines = context.deadlines();
+        Response result;
+        Attempt attempt = null;
+        synchronized (this) {
+            if (isFinished) {
+                return;
+            }
+            isStarted |= isStarting;
+            long nowNanos = deadlines.getTimeNanos();
+            result = nowNanos >= computeEndTime() ? describeTimeout() : null;
+            isFinished = result != null;
+            if (!isFinished && !deadlines.isClosed()) {
+                long wakeNanos = deadlineNanos;
+                if (isStarted && replayedResult == null) {
+                    attempt = scheduler.selectAttempt(nowNanos, hasUncertainAttempt());
+                    wakeNanos = scheduler.getWakeNanos();
+                }
+                if (attempt != null) {
+                    countAttempt(attempt);
+                }
+                cancelTimer();
+                timer = deadlines.setTimer(Math.min(wakeNanos, computeEndTime()), this);
+            }
+        }
+        if (attempt != null) {
+            sendAttempt(attempt);
+        }
+        if (result != null) {
+            finish(result);
+        } else if (deadlines.isClosed()) {
+            abort(DeadlineQueue.CLOSED_REASON);
+        }
+    }
+
+    @GuardedBy("this")
+    private long computeEndTime() {
+        if (replayedResult != null) {
+            return pendingCount == 0 ? 0 : replayDeadlineNanos;
+        }
+        if (hasUncertainAttempt()) {
+            return deadlineNanos;
+        }
+        return Math.min(
+                context.applyConnectTimeout(deadlineNanos), scheduler.isShed() ? shedDeadlineNanos : deadlineNanos);
+    }
+
+    @GuardedBy("this")
+    private void countAttempt(Attempt attempt) {
+        pendingCount++;
+        if (attemptCount++ == 0) {
+            firstNode = attempt.selection.node();
+        } else {
+            context.counters().resends().increment();
+        }
+    }
+
+    @GuardedBy("this")
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
+    private void sendAttempt(Attempt attempt) {
+        attempt.call = context.router()
+                .send(
+                        attempt.selection,
+                        request,
+                        deadlineNanos - attempt.sendNanos,
+                        result -> handleResponse(attempt, result));
+    }
+
+    private void handleResponse(Attempt attempt, Response result) {
+        if (recordResponse(attempt, result)) {
+            finish(result);
+        } else {
+            wakeUp();
+        }
+    }
+
+    /** Returns whether {@code result} is final. */
+    private synchronized boolean recordResponse(Attempt attempt, Response result) {
+        long nowNanos = context.deadlines().getTimeNanos();
+        pendingCount--;
+        if (result.hasFailure() && result.getFailure().getOutcomeClass() == OutcomeClass.NOT_ADMITTED) {
+            notAdmittedCount++;
+        }
+        if (isFinished) {
+            return false;
+        }
+        if (result.hasFailure() && recordFailure(result.getFailure())) {
+            scheduler.recordFailure(attempt, result.getFailure(), nowNanos, hasUncertainAttempt());
+            return false;
+        }
+        boolean isReplayed = result.getReplayed() && !result.hasFailure();
+        if (replayedResult == null) {
+            scheduler.recordCompletion(attempt, nowNanos);
+            if (isReplayed) {
+                replayedResult = result;
+                // One node sends the original before a replay, so it was lost.
+                replayDeadlineNanos = nowNanos + (attempt.selection.node() == firstNode ? 0 : REPLAY_GRACE_NANOS);
+            }
+        }
+        isFinished = !isReplayed;
+        return isFinished;
+    }
+
+    /** Returns whether {@code failure} is retried. */
+    @GuardedBy("this")
+    private boolean recordFailure(Failure failure) {
+        // A node's timeout can name a store error. That of the last attempt, at the deadline, names no cause.
+        if (lastFailure == null
+                || lastFailure.getCode() != FailureCode.TIMEOUT
+                || failure.getCode() != FailureCode.TIMEOUT) {
+            lastFailure = failure;
+        }
+        return failure.getCode() == FailureCode.INTERNAL
+                ? ++internalFailureCount < MAX_INTERNAL_FAILURES
+                : OutcomeClassifier.isTransient(failure.getCode());
+    }
+
+    /** Like any failure of one attempt, the result proves nothing without {@link #hasUncertainAttempt}. */
+    @GuardedBy("this")
+    private Response describeTimeout() {
+        Failure cause = lastFailure == null ? scheduler.findWaitCause() : lastFailure;
+        String message = "Timed out after " + attemptCount + " attempts"
+                + (cause == null ? " with no response" : "; last failure: " + cause.getMessage());
+        return Failures.newResponse(
+                cause == null || hasUncertainAttempt() ? FailureCode.TIMEOUT : cause.getCode(), message);
+    }
+}

@@ -1,0 +1,217 @@
+package io.varve.client.internal.flow;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.Response;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the concurrent mutations to a node that has shed some, so that the excess waits unsent. It applies only to the
+ * databases that were shed, unless those are so many that the whole node is overloaded. Thread-safe.
+ */
+public final class Window {
+    /** A call that waits for a permit. */
+    public interface Sender extends Waiter {
+        /** Returns whether the call may fail early, to free its memory for a newer one. */
+        boolean isEvictable();
+
+        void finish(Response response);
+    }
+
+    static final long SHED_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final int NODE_WIDE_DATABASE_COUNT = 8;
+
+    /** An older call belongs to the backlog. */
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Recent calls go first, so latency recovers before the backlog has drained. It gets at least one permit in this many. */
+    private static final int BACKLOG_PERMIT_INTERVAL = 8;
+
+    /** One call's right to have an attempt in flight, or its position in the queue for that. */
+    public final class Permit extends FairQueue.Entry {
+        private final Sender sender;
+        private final long startNanos;
+        private volatile boolean isGranted;
+        private long grantRound;
+
+        private Permit(String database, long startNanos, long deadlineNanos, long sequence, Sender sender) {
+            super(database, deadlineNanos, sequence);
+            this.startNanos = startNanos;
+            this.sender = sender;
+        }
+
+        public boolean isGranted() {
+            return isGranted;
+        }
+
+        /** Returns why the call has to wait. */
+        public Failure getCause() {
+            return lastShed;
+        }
+
+        /** Records that the attempt sent at {@code sendNanos} got a final response. */
+        public void recordCompletion(long sendNanos) {
+            recordPermitCompletion(this, sendNanos);
+        }
+
+        /** Passes the permit on, or leaves the queue. It must be called once. */
+        public void release() {
+            releasePermit(this);
+        }
+    }
+
+    private final DeadlineQueue deadlines;
+    private volatile Failure lastShed = Failure.getDefaultInstance();
+
+    @GuardedBy("this")
+    private final WindowSize size;
+
+    @GuardedBy("this")
+    private final FairQueue<Permit> recentCalls = new FairQueue<>();
+
+    @GuardedBy("this")
+    private final FairQueue<Permit> backlog = new FairQueue<>();
+
+    @GuardedBy("this")
+    private final NavigableSet<Permit> evictableCalls = new TreeSet<>(FairQueue.Entry.BY_DEADLINE);
+
+    /** When each of the most recently shed databases was shed, earliest first. */
+    @GuardedBy("this")
+    private final Map<String, Long> shedTimes = new LinkedHashMap<>();
+
+    @GuardedBy("this")
+    private int activeCount;
+
+    @GuardedBy("this")
+    private long requestCount;
+
+    @GuardedBy("this")
+    private long grantCount;
+
+    Window(DeadlineQueue deadlines, long unloadedLatencyNanos) {
+        this.deadlines = deadlines;
+        size = new WindowSize(unloadedLatencyNanos);
+    }
+
+    /** Returns null if the window does not apply to {@code database}. */
+    synchronized @Nullable Permit requestPermit(String database, long startNanos, long deadlineNanos, Sender sender) {
+        if (!appliesTo(database)) {
+            return null;
+        }
+        Permit permit = new Permit(database, startNanos, deadlineNanos, requestCount++, sender);
+        // With one spare permit, a new call need not wait for a call of the backlog to end.
+        if (activeCount <= size.getSize() && recentCalls.isEmpty()) {
+            grantPermit(permit);
+        } else {
+            recentCalls.add(permit);
+            if (sender.isEvictable()) {
+                evictableCalls.add(permit);
+            }
+        }
+        return permit;
+    }
+
+    synchronized void recordShed(String database, Failure failure, boolean hadPermit) {
+        lastShed = failure;
+        size.recordShed(hadPermit, deadlines.getTimeNanos());
+        if (shedTimes.remove(database) == null && shedTimes.size() == NODE_WIDE_DATABASE_COUNT) {
+            shedTimes.remove(shedTimes.keySet().iterator().next());
+        }
+        shedTimes.put(database, deadlines.getTimeNanos());
+    }
+
+    synchronized void recordUnlimitedCompletion(String database) {
+        if (appliesTo(database)) {
+            size.recordUnlimitedCompletion();
+            grantWaitingPermits();
+        }
+    }
+
+    /** Forgets old sheds, and returns whether the window still applies to any database. */
+    synchronized boolean expireSheds() {
+        shedTimes.values().removeIf(shedNanos -> deadlines.getTimeNanos() - shedNanos >= SHED_EXPIRY_NANOS);
+        return !shedTimes.isEmpty() || hasWaitingCalls();
+    }
+
+    synchronized int countEvictableCalls() {
+        return evictableCalls.size();
+    }
+
+    /** Removes the oldest evictable call from the queue. The caller must finish it. */
+    synchronized @Nullable Sender evictOldestCall() {
+        return evictableCalls.isEmpty() ? null : removeFromQueues(evictableCalls.first()).sender;
+    }
+
+    private synchronized void recordPermitCompletion(Permit permit, long sendNanos) {
+        size.recordCompletion(
+                permit.grantRound, sendNanos, deadlines.getTimeNanos(), hasWaitingCalls(), !recentCalls.isEmpty());
+        grantWaitingPermits();
+    }
+
+    private synchronized void releasePermit(Permit permit) {
+        if (permit.isGranted) {
+            activeCount--;
+            grantWaitingPermits();
+        } else {
+            removeFromQueues(permit);
+        }
+    }
+
+    @GuardedBy("this")
+    private boolean appliesTo(String database) {
+        return shedTimes.size() == NODE_WIDE_DATABASE_COUNT
+                || shedTimes.containsKey(database)
+                || recentCalls.containsDatabase(database)
+                || backlog.containsDatabase(database);
+    }
+
+    @GuardedBy("this")
+    private boolean hasWaitingCalls() {
+        return !recentCalls.isEmpty() || !backlog.isEmpty();
+    }
+
+    @GuardedBy("this")
+    private void grantWaitingPermits() {
+        while (activeCount < size.getSize() && hasWaitingCalls()) {
+            Permit permit = removeNextCall();
+            evictableCalls.remove(permit);
+            grantPermit(permit);
+            deadlines.wakeSoon(permit.sender);
+        }
+    }
+
+    @GuardedBy("this")
+    private Permit removeNextCall() {
+        boolean isBacklogTurn = grantCount % BACKLOG_PERMIT_INTERVAL == 0 && !backlog.isEmpty();
+        while (!isBacklogTurn && !recentCalls.isEmpty()) {
+            Permit permit = recentCalls.removeNext();
+            if (deadlines.getTimeNanos() - permit.startNanos < RECENT_NANOS) {
+                return permit;
+            }
+            backlog.add(permit);
+        }
+        return backlog.removeNext();
+    }
+
+    @GuardedBy("this")
+    private void grantPermit(Permit permit) {
+        activeCount++;
+        grantCount++;
+        permit.grantRound = size.getRound();
+        permit.isGranted = true;
+    }
+
+    @GuardedBy("this")
+    private Permit removeFromQueues(Permit permit) {
+        recentCalls.remove(permit);
+        backlog.remove(permit);
+        evictableCalls.remove(permit);
+        return permit;
+    }
+}

@@ -1,0 +1,125 @@
+package io.varve.client.internal.flow;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the number of concurrent calls that keeps a node busy with a short queue (journal/client-flow-control.md). It
+ * works in rounds: each measures the latency of calls sent at the current size. Not thread-safe.
+ */
+final class WindowSize {
+    /** Latency alone never reduces the size below this, and a smaller size grows without waiting for a round. */
+    private static final int INITIAL_SIZE = 2;
+
+    private static final int MIN_ROUND_SAMPLE_COUNT = 8;
+
+    /** A node whose requests queue this long has no idle capacity. It sheds those that would queue longer. */
+    private static final long TARGET_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Covers the variation between rounds. */
+    private static final double LATENCY_TOLERANCE = 1.25;
+
+    private static final double MAX_ROUND_FACTOR = 2;
+    private static final double SLOW_GROWTH_FACTOR = 1.1;
+    private static final long SHED_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private double size = INITIAL_SIZE;
+    private double targetLatencyNanos;
+    private long lastShedNanos;
+
+    private long round;
+    private long roundLatencySumNanos;
+    private int roundSampleCount;
+
+    /** Whether recent calls waited throughout the round. Throughput then comes before latency, and only sheds reduce the size. */
+    private boolean isDemandUnmet = true;
+
+    /** The decrease that the last round omitted for that reason. It applies as soon as no recent call waits. */
+    private double deferredFactor = 1;
+
+    /** The size and the latency at the start of the current series of decreases. The size is zero outside of one. */
+    private double referenceSize;
+
+    private double referenceLatencyNanos;
+
+    WindowSize(long unloadedLatencyNanos) {
+        targetLatencyNanos = computeTarget(unloadedLatencyNanos);
+    }
+
+    int getSize() {
+        return (int) size;
+    }
+
+    long getRound() {
+        return round;
+    }
+
+    /** A call without a permit was sent before the window applied, so it says nothing about the size. */
+    void recordShed(boolean hadPermit, long nowNanos) {
+        lastShedNanos = nowNanos;
+        if (hadPermit) {
+            size = Math.max(1, size - 1);
+        }
+    }
+
+    /** Records the completion of a call that was sent before the window applied. The node had room for it. */
+    void recordUnlimitedCompletion() {
+        size++;
+    }
+
+    /** {@code isLimiting} is whether calls are waiting. A size that grew while unused would not hold back a burst. */
+    void recordCompletion(long sendRound, long sendNanos, long nowNanos, boolean isLimiting, boolean hasRecentCalls) {
+        isDemandUnmet &= hasRecentCalls;
+        if (!hasRecentCalls && deferredFactor < 1) {
+            startRound(deferredFactor);
+        }
+        boolean wasRecentlyShed = nowNanos - lastShedNanos < SHED_MEMORY_NANOS;
+        if (size < INITIAL_SIZE && !wasRecentlyShed) {
+            size++;
+        }
+        if (sendRound != round) {
+            return;
+        }
+        roundLatencySumNanos += nowNanos - sendNanos;
+        if (++roundSampleCount >= Math.max(MIN_ROUND_SAMPLE_COUNT, getSize())) {
+            double maxFactor = wasRecentlyShed ? SLOW_GROWTH_FACTOR : MAX_ROUND_FACTOR;
+            finishRound(isLimiting ? maxFactor : 1);
+        }
+    }
+
+    private static double computeTarget(long unloadedLatencyNanos) {
+        return LATENCY_TOLERANCE * unloadedLatencyNanos + TARGET_QUEUE_DELAY_NANOS;
+    }
+
+    private void finishRound(double maxFactor) {
+        long latencyNanos = Math.max(DeadlineQueue.TICK_NANOS, roundLatencySumNanos / roundSampleCount);
+        if (size <= Math.max(INITIAL_SIZE, referenceSize / 2) && referenceSize > 0) {
+            // If half the size leaves the same latency, that has another cause, such as the store or other clients.
+            if (LATENCY_TOLERANCE * latencyNanos > referenceLatencyNanos) {
+                targetLatencyNanos = Math.max(targetLatencyNanos, LATENCY_TOLERANCE * latencyNanos);
+            }
+            referenceSize = 0;
+        }
+        targetLatencyNanos = Math.min(targetLatencyNanos, computeTarget(latencyNanos));
+        boolean wasDemandUnmet = isDemandUnmet;
+        double factor = targetLatencyNanos / latencyNanos;
+        if (factor >= 1 || wasDemandUnmet) {
+            referenceSize = 0;
+        } else if (referenceSize == 0) {
+            referenceSize = size;
+            referenceLatencyNanos = latencyNanos;
+        }
+        // Below saturation, latency grows more slowly than the size.
+        double change = factor > 1 ? factor * factor : factor;
+        startRound(Math.min(maxFactor, wasDemandUnmet ? Math.max(change, SLOW_GROWTH_FACTOR) : change));
+        deferredFactor = wasDemandUnmet ? factor : 1;
+    }
+
+    private void startRound(double factor) {
+        size = Math.max(Math.min(size, INITIAL_SIZE), size * factor);
+        deferredFactor = 1;
+        round++;
+        isDemandUnmet = true;
+        roundLatencySumNanos = 0;
+        roundSampleCount = 0;
+    }
+}

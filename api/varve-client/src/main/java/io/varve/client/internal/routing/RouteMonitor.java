@@ -1,0 +1,126 @@
+package io.varve.client.internal.routing;
+
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.client.internal.flow.DeadlineQueue;
+import io.varve.client.internal.flow.Waiter;
+import io.varve.protocol.runtime.Cancellable;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Watches the routes of failed and overdue attempts. It probes for them, and wakes their calls when a node's state or a
+ * shard's leader changes. Its work depends on the number of such routes, and not of calls. Thread-safe.
+ */
+public final class RouteMonitor {
+    private static final long HEALTHY_CHECK_INTERVAL_NANOS = NodeState.PROBE_DELAY_NANOS / 2;
+    private static final long MIN_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long STANDBY_PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final int BUSY_CALL_COUNT = 6;
+    private static final int REFRESHES_PER_AGE = 32;
+    private static final int PROBES_PER_AGE = 6;
+
+    private record Key(Router.Selection selection, boolean hasFailed) {}
+
+    private record State(boolean isSuspected, boolean isUnreachable, boolean isLeaderReplaced) {}
+
+    private final Router router;
+    private final DeadlineQueue deadlines;
+
+    @GuardedBy("this")
+    private final Map<Key, Watch> watches = new HashMap<>();
+
+    @GuardedBy("this")
+    private int callCount;
+
+    public RouteMonitor(Router router, DeadlineQueue deadlines) {
+        this.router = router;
+        this.deadlines = deadlines;
+    }
+
+    /** Wakes {@code call}, which has waited since {@code startNanos}, at each later change of {@code selection}'s route. */
+    public synchronized Cancellable watchRoute(
+            Router.Selection selection, boolean hasFailed, long startNanos, Waiter call) {
+        Watch watch = watches.computeIfAbsent(new Key(selection, hasFailed), this::startWatch);
+        watch.startTimes.put(call, startNanos);
+        watch.latestStartNanos = Math.max(watch.latestStartNanos, startNanos);
+        callCount++;
+        return () -> removeCall(watch, call);
+    }
+
+    private Watch startWatch(Key key) {
+        Watch watch = new Watch(key);
+        deadlines.wakeSoon(watch);
+        return watch;
+    }
+
+    private synchronized void removeCall(Watch watch, Waiter call) {
+        watch.startTimes.remove(call);
+        callCount--;
+    }
+
+    private State readState(Router.Selection selection) {
+        return new State(
+                selection.node().isSuspected(),
+                selection.node().isUnreachable(deadlines.getTimeNanos()),
+                router.getLeaderChangeAge(selection) >= 0);
+    }
+
+    /** Returns the calls to wake. */
+    private synchronized List<Waiter> checkRoute(Watch watch) {
+        if (watch.startTimes.isEmpty()) {
+            watches.remove(watch.key);
+            return List.of();
+        }
+        long nowNanos = deadlines.getTimeNanos();
+        sendProbes(watch, nowNanos);
+        State previous = watch.state;
+        watch.state = readState(watch.key.selection());
+        boolean isHealthy = !watch.key.hasFailed() && !watch.key.selection().isLeaderSuspected();
+        deadlines.setTimer(nowNanos + (isHealthy ? HEALTHY_CHECK_INTERVAL_NANOS : 0), watch);
+        return watch.state.equals(previous) ? List.of() : List.copyOf(watch.startTimes.keySet());
+    }
+
+    @GuardedBy("this")
+    private void sendProbes(Watch watch, long nowNanos) {
+        Router.Selection selection = watch.key.selection();
+        long firstStartNanos = watch.startTimes.values().iterator().next();
+        long ageNanos = nowNanos - watch.latestStartNanos;
+        long probeIntervalNanos = Math.max(NodeState.PROBE_DELAY_NANOS, ageNanos / PROBES_PER_AGE);
+        if (!watch.key.hasFailed() && selection.node().checkResponsiveness(firstStartNanos, nowNanos)) {
+            router.probeNode(selection.node(), selection.shard(), probeIntervalNanos);
+        }
+        // Thousands of workers may each be waiting with one request, and must not overload the standby together.
+        long minRefreshNanos = MIN_REFRESH_NANOS * BUSY_CALL_COUNT / Math.min(BUSY_CALL_COUNT, callCount);
+        if (watch.key.hasFailed() || selection.isLeaderSuspected()) {
+            router.refreshRoute(
+                    selection,
+                    Longs.constrainToRange(ageNanos / REFRESHES_PER_AGE, minRefreshNanos, MAX_REFRESH_NANOS));
+        } else if (selection.leader() != null && nowNanos - firstStartNanos >= STANDBY_PROBE_AGE_NANOS) {
+            // A leader that is partitioned from its peers answers probes and does not know that it was replaced.
+            router.refreshRoute(selection, Math.max(minRefreshNanos, probeIntervalNanos));
+        }
+    }
+
+    /** The fields are guarded by the monitor. */
+    private final class Watch implements Waiter {
+        final Key key;
+        final Map<Waiter, Long> startTimes = new LinkedHashMap<>();
+        long latestStartNanos;
+        State state;
+
+        Watch(Key key) {
+            this.key = key;
+            state = readState(key.selection());
+        }
+
+        @Override
+        public void wakeUp() {
+            checkRoute(this).forEach(Waiter::wakeUp);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The choice of a node for each attempt, and the detection of failed nodes and new leaders. Not public API. */
+package io.varve.client.internal.routing;

@@ -1,0 +1,2 @@
+/** The batches, their memory budget and the lease of a transaction. Not public API. */
+package io.varve.client.internal.staging;
