@@ -92,6 +92,21 @@ public final class CommitBuilder {
         return this;
     }
 
+    /**
+     * Raises the offset {@code name} to {@code value}, atomically with the other changes. The commit throws {@link
+     * OffsetConflictException} unless the offset is at {@code expectedValue}. An offset starts at zero.
+     */
+    public CommitBuilder advanceOffset(String name, long expectedValue, long value) {
+        commit.addOffsetsBuilder().setName(name).setExpectedValue(expectedValue).setValue(value);
+        return this;
+    }
+
+    /** Like {@link #advanceOffset}, but accepts any {@code value}. After a lower one, a consumer repeats records. */
+    public CommitBuilder resetOffset(String name, long expectedValue, long value) {
+        commit.addOffsetsBuilder().setName(name).setExpectedValue(expectedValue).setValue(value).setReset(true);
+        return this;
+    }
+
     /** Requires that the database is exactly at {@code version}. */
     public CommitBuilder expectVersion(long version) {
         checkState(!commit.hasExpectedVersion(), "expectVersion was already set to %s", commit.getExpectedVersion());

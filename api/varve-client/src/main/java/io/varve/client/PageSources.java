@@ -1,4 +1,5 @@
 package io.varve.client;
+import io.varve.protocol.v1.ListOffsets;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -93,6 +94,15 @@ final class PageSources {
                         Lists.transform(response.getTagPage().getTagsList(), TagInfo::fromDescriptor),
                         response.getTagPage().getHasMore(),
                         last -> listTags(database, last.name())));
+    }
+
+    static PageSource<OffsetInfo> listOffsets(Database database, ListOffsets query) {
+        return limit -> database.startRead(
+                Request.newBuilder().setListOffsets(query.toBuilder().setLimit(limit)),
+                response -> newPage(
+                        Lists.transform(response.getOffsetPage().getOffsetsList(), OffsetInfo::fromDescriptor),
+                        response.getOffsetPage().getHasMore(),
+                        last -> listOffsets(database, query.toBuilder().setAfterName(last.name()).build())));
     }
 
     static PageSource<ReleaseEstimatePage> estimateRelease(Database database, EstimateRelease query) {

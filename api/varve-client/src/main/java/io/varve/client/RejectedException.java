@@ -22,6 +22,7 @@ public class RejectedException extends VarveException {
                     VERSION_NOT_FOUND,
                     TAG_NOT_FOUND,
                     TRANSACTION_NOT_FOUND -> new NotFoundException(failure);
+            case OFFSET_CONFLICT -> new OffsetConflictException(failure);
             case VERSION_EXPIRED -> new VersionExpiredException(failure);
             case INVALID_ARGUMENT -> new InvalidRequestException(failure);
             default ->

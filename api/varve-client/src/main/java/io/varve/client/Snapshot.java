@@ -1,4 +1,6 @@
 package io.varve.client;
+import io.varve.protocol.v1.OffsetDescriptor;
+import io.varve.protocol.v1.ListOffsets;
 
 import com.google.protobuf.ByteString;
 import io.varve.protocol.Limits;
@@ -41,6 +43,20 @@ public final class Snapshot {
     public Listing<TableInfo> listTables() {
         return new Listing<>(PageSources.listTables(
                 database, ListTables.newBuilder().setVersion(version).build()));
+    }
+
+    /** Returns the value of the {@linkplain CommitBuilder#advanceOffset offset} {@code name}, or zero if it has none. */
+    public long getOffset(String name) {
+        return startGetOffset(name).awaitResult();
+    }
+
+    public CompletableFuture<Long> getOffsetAsync(String name) {
+        return startGetOffset(name).toFuture();
+    }
+
+    /** Lists, in name order, the offsets that are not zero and whose names start with {@code prefix}. */
+    public Listing<OffsetInfo> listOffsets(String prefix) {
+        return new Listing<>(PageSources.listOffsets(database, ListOffsets.newBuilder().setVersion(version).setPrefix(prefix).build()));
     }
 
     /** Returns {@code table} with its metadata, or throws {@link NotFoundException}. */
@@ -129,6 +145,13 @@ public final class Snapshot {
                 blocks.iterator(),
                 block -> startReadBlock(table, block.getId(), block.getStoredSize(), Block::fromResponse),
                 database.getDispatcher().operations()::getTimeNanos);
+    }
+
+    /** A name sorts before all longer names that start with it. */
+    private Call<Long> startGetOffset(String name) {
+        ListOffsets.Builder query = ListOffsets.newBuilder().setVersion(version).setPrefix(name).setLimit(1);
+        return database.startRead(Request.newBuilder().setListOffsets(query), response -> response.getOffsetPage().getOffsetsList().stream()
+            .filter(offset -> offset.getName().equals(name)).mapToLong(OffsetDescriptor::getValue).findFirst().orElse(0));
     }
 
     private Call<TableInfo> startGetTable(String table) {

@@ -132,11 +132,7 @@ public final class Table {
     private CommitResult commitOnce(
             List<String> arguments, WriteOptions options, UnaryOperator<CommitBuilder> changes) {
         Job job = options.newJob(database);
-        return job.runOnce(
-                        arguments,
-                        () -> changes.apply(job.getDatabase().newCommit())
-                                .message(options.message())
-                                .commit())
+        return job.runOnce(options.addOffsetsTo(arguments), () -> options.applyTo(changes.apply(job.getDatabase().newCommit())).commit())
                 .orElseThrow();
     }
 

@@ -84,9 +84,9 @@ public final class TableAppender implements AutoCloseable {
         return options.newJob(job.getDatabase()).runSteps(() -> {
             beginOperation();
             writer.flushBlocks();
-            job.setArguments(arguments);
+            job.setArguments(options.addOffsetsTo(arguments));
             job.enableConflictRetries();
-            return sendCommit(options.message());
+            return sendCommit(options);
         });
     }
 
@@ -97,18 +97,18 @@ public final class TableAppender implements AutoCloseable {
         writer.close();
     }
 
-    private CommitResult sendCommit(String message) {
+    private CommitResult sendCommit(WriteOptions options) {
         while (true) {
             if (base != null) {
                 base.checkStoredColumns(schema, storedColumns);
             }
             try {
-                return buildCommit(base == null).message(message).commit();
+                return options.applyTo(buildCommit(base == null)).commit();
             } catch (VersionConflictException e) {
                 readBase();
             } catch (AlreadyCommittedException e) {
                 // A key without arguments, as in store format 1, also records whether its commit created the table.
-                return buildCommit(base != null).message(message).commit();
+                return options.applyTo(buildCommit(base != null)).commit();
             }
         }
     }

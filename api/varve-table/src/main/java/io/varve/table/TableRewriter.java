@@ -29,7 +29,7 @@ final class TableRewriter {
 
     private final Database database;
     private final Job job;
-    private final String message;
+    private final WriteOptions options;
     private long readVersion;
 
     /** {@code deletions} returns the rows to omit from a block's replacement, or empty to keep the block. */
@@ -41,7 +41,7 @@ final class TableRewriter {
     TableRewriter(Database database, WriteOptions options) {
         this.database = database;
         this.job = options.newJob(database);
-        this.message = options.message();
+        this.options = options;
     }
 
     RewriteResult deleteRows(
@@ -75,7 +75,7 @@ final class TableRewriter {
     }
 
     private RewriteResult runJob(List<String> arguments, Function<Snapshot, List<Rewrite>> planner) {
-        job.runOnce(arguments, () -> retryOnConflict(planner));
+        job.runOnce(options.addOffsetsTo(arguments), () -> retryOnConflict(planner));
         return RewriteResult.fromJob(job, readVersion);
     }
 
@@ -89,7 +89,7 @@ final class TableRewriter {
                         .map(rewrite -> rewriteBlocks(rewrite, replacements))
                         .filter(removal -> !removal.blockIds().isEmpty())
                         .toList();
-                return removals.isEmpty() ? Optional.empty() : Optional.of(sendCommit(removals, replacements));
+                return removals.isEmpty() && options.offsets().isEmpty() ? Optional.empty() : Optional.of(sendCommit(removals, replacements));
             } catch (RejectedException e) {
                 if (!Failures.isConflict(e.getCode()) || attempt == MAX_ATTEMPTS) {
                     throw e;
@@ -99,7 +99,7 @@ final class TableRewriter {
     }
 
     private CommitResult sendCommit(List<Removal> removals, PendingBlocks replacements) {
-        CommitBuilder commit = replacements.newCommit().message(message);
+        CommitBuilder commit = options.applyTo(replacements.newCommit());
         for (Removal removal : removals) {
             String table = removal.base().getName();
             commit.expectTableMetadata(table, removal.base().getMetadata());

@@ -1,4 +1,5 @@
 package io.varve.cli;
+import io.varve.cli.offset.OffsetCommand;
 
 import com.google.common.collect.Iterables;
 import io.varve.cli.admin.FsckCommand;
@@ -75,6 +76,7 @@ public final class VarveCommand implements Invocation.Holder {
             CatCommand.class,
             HistoryCommand.class,
             TagCommand.class,
+            OffsetCommand.class,
             DiffCommand.class,
             RestoreCommand.class,
             WatchCommand.class,

@@ -16,6 +16,7 @@ public final class Limits {
     public static final int MAX_BLOCKS_PER_COMMIT = 100_000;
 
     public static final int MAX_TABLES_PER_COMMIT = 1000;
+    public static final int MAX_OFFSETS_PER_COMMIT = 1000;
 
     /** Applies to database names, table names and idempotency keys, in UTF-8. */
     public static final int MAX_JOB_RESULT_VALUES = 8;

@@ -1,4 +1,5 @@
 package io.varve.protocol;
+import io.varve.protocol.v1.OffsetChange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -53,6 +54,10 @@ public final class RequestValidator {
                 validateOptionalName("Tag name", request.getGetSnapshot().getTag());
             case LIST_TAGS ->
                 validateOptionalName("after_name", request.getListTags().getAfterName());
+            case LIST_OFFSETS -> {
+                validateOptionalName("prefix", request.getListOffsets().getPrefix());
+                validateOptionalName("after_name", request.getListOffsets().getAfterName());
+            }
             case DELETE_TAG -> validateName("Tag name", request.getDeleteTag().getName());
             case CREATE_TAG -> validateTag(request.getCreateTag());
             case RESTORE -> validateRestore(request.getRestore());
@@ -158,6 +163,25 @@ public final class RequestValidator {
         checkArgument(unchanged.getSinceVersion() >= 0, "since_version %s is negative", unchanged.getSinceVersion());
         checkLimit("Precondition table count", unchanged.getTablesCount(), Limits.MAX_TABLES_PER_COMMIT);
         unchanged.getTablesList().forEach(table -> validateName("Table name", table));
+        if (commit.getOffsetsCount() > 0) {
+            validateOffsets(commit.getOffsetsList());
+        }
+    }
+
+    /** Checks the offset changes of one commit. */
+    public static void validateOffsets(List<OffsetChange> changes) {
+        checkLimit("Offset count", changes.size(), Limits.MAX_OFFSETS_PER_COMMIT);
+        Set<String> names = new HashSet<>();
+        for (OffsetChange change : changes) {
+            String name = change.getName();
+            validateName("Offset name", name);
+            checkArgument(names.add(name), "Offset '%s' has more than one change", name);
+            checkArgument(change.getExpectedValue() >= 0 && change.getValue() >= 0,
+                "Offset '%s' changes from %s to %s; both must be between 0 and 2^63 - 1", name, change.getExpectedValue(), change.getValue());
+            // A commit that left its offset unchanged would not fence a second delivery of its rows.
+            checkArgument(change.getReset() || change.getValue() > change.getExpectedValue(),
+                "Offset '%s' changes from %s to %s; only a reset can leave it equal or lower", name, change.getExpectedValue(), change.getValue());
+        }
     }
 
     private static void validateChanges(List<TableChange> changes, boolean isUploaded) {

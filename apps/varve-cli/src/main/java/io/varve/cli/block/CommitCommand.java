@@ -1,4 +1,5 @@
 package io.varve.cli.block;
+import io.varve.cli.command.OffsetOptions;
 
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +50,9 @@ public final class CommitCommand extends CommitCommandBase {
 
     @Mixin
     private CommitOptions options = new CommitOptions();
+
+    @Mixin
+    private OffsetOptions offsets = new OffsetOptions();
 
     @Override
     protected String getDatabaseName() {
@@ -118,6 +122,7 @@ public final class CommitCommand extends CommitCommandBase {
 
     private CommitBuilder applyOptions(CommitBuilder commit, Optional<Long> expectedVersion) {
         expectedVersion.ifPresent(commit::expectVersion);
+        offsets.applyTo(commit);
         if (!addedFiles.isEmpty()) {
             // A raw block would make a typed table unreadable.
             commit.expectTableMetadata(table, new byte[0]);

@@ -1,4 +1,5 @@
 package io.varve.cli.command;
+import io.varve.client.OffsetConflictException;
 
 import com.google.common.base.Throwables;
 import io.varve.cli.output.Fields;
@@ -99,7 +100,7 @@ public final class ErrorReporter {
         if (error instanceof UncertainOutcomeException || invocation.getFailureExitCode() != ExitCodes.FAILED) {
             return ExitCodes.UNCERTAIN_OUTCOME;
         }
-        if (error instanceof VersionConflictException) {
+        if (error instanceof VersionConflictException || error instanceof OffsetConflictException) {
             return ExitCodes.VERSION_CONFLICT;
         }
         return error instanceof IllegalArgumentException ? ExitCodes.USAGE_ERROR : ExitCodes.FAILED;

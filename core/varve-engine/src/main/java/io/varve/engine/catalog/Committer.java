@@ -101,6 +101,8 @@ public final class Committer {
         if (commit.getChangesCount() + commit.getTablesUnchanged().getTablesCount() > 1) {
             prefetchHeads(commit);
         }
+        // First, so that a stale consumer is refused for good and does not recompute its commit after another conflict.
+        Offsets.changeOffsets(decision, name, database, commit.getOffsetsList());
         checkPreconditions(commit);
         Iterator<BlockLocation> locations = BlockRegistry.registerBlocks(decision, request);
         if (isStepped && request.getInternal().getUploadsCount() > 0) {

@@ -42,7 +42,7 @@ final class GarbageScan {
             Family.RESTORES,
             Family.TAGS,
             Family.TAGGED_VERSIONS,
-            Family.TABLE_METADATA);
+            Family.TABLE_METADATA, Family.OFFSETS, Family.OFFSET_HEADS);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -54,7 +54,7 @@ final class GarbageScan {
     /** {@code continuation} is empty after the last page. */
     record Page(List<Entry> entries, List<Manifest> redactedManifests, ByteString continuation) {}
 
-    private record TableVersion(String table, long version) {}
+    private record NameVersion(String name, long version) {}
 
     private final IndexView view;
     private final String name;
@@ -63,7 +63,8 @@ final class GarbageScan {
     private final Retention retention;
     private @Nullable NavigableSet<Long> restoreVersions;
     private final Map<Long, Lineage> lineages = new HashMap<>();
-    private final Map<TableVersion, Optional<TableDefinition>> definitions = new HashMap<>();
+    private final Map<NameVersion, Optional<TableDefinition>> definitions = new HashMap<>();
+    private final Map<NameVersion, Long> offsetVersions = new HashMap<>();
 
     /** The entries read plus the versions tested. */
     private int workCount;
@@ -133,6 +134,8 @@ final class GarbageScan {
             case MANIFESTS -> isManifestNeeded(Versions.decodeVersion(key));
             case TABLE_HEADS ->
                 Tables.HEADS.parseValue(entry.value()).getChangedVersion() >= database.getFirstVersion();
+            case OFFSETS -> isOffsetNeeded(Keys.decodeName(key, databaseKey.length), Versions.decodeVersion(key));
+            case OFFSET_HEADS -> isOffsetNeeded(Keys.decodeName(key, databaseKey.length), Offsets.HEADS.parseValue(entry.value()).getVersion());
             case TAGS -> Tags.TAGS.parseValue(entry.value()).getVersion() >= database.getFirstVersion();
             case RESTORES, TAGGED_VERSIONS -> Versions.decodeVersion(key) >= database.getFirstVersion();
             default -> throw new IllegalArgumentException("Family " + entry.family() + " does not expire");
@@ -182,6 +185,11 @@ final class GarbageScan {
                         .isPresent());
     }
 
+    private boolean isOffsetNeeded(String offset, long version) {
+        return retention.isRetained(version) || isInRetainedVersion(version, lineage -> version == offsetVersions.computeIfAbsent(
+            new NameVersion(offset, lineage.getVersion()), key -> Offsets.findChangedVersion(view, name, offset, lineage)));
+    }
+
     /**
      * Only a restore brings an entry back, so it suffices to test the first retained version after it was written and
      * after each restore.
@@ -219,7 +227,7 @@ final class GarbageScan {
 
     private Optional<TableDefinition> findDefinition(String table, Lineage lineage) {
         return definitions.computeIfAbsent(
-                new TableVersion(table, lineage.getVersion()),
+                new NameVersion(table, lineage.getVersion()),
                 key -> Optional.ofNullable(
                         Tables.findLastDefinition(view, Tables.encodeTableKey(name, table), lineage)));
     }

@@ -45,24 +45,14 @@ public final class Tables {
                 Keys.getPrefixEnd(databaseKey),
                 list.getLimit());
         TablePage.Builder page = TablePage.newBuilder();
-        while (scan.next()) {
-            String table = Keys.decodeName(scan.getKey(), databaseKey.length);
-            byte[] tableKey = Keys.append(databaseKey, table);
-            long version = Versions.decodeVersion(scan.getKey());
-            long memberVersion = lineage.findFloor(version);
-            if (memberVersion >= 0 && memberVersion < version) {
-                scan.skipTo(encodeDefinitionKey(tableKey, memberVersion));
-                continue;
-            }
-            scan.skipTo(Keys.getPrefixEnd(tableKey));
-            TableDefinition definition = DEFINITIONS.parseValue(scan.getValue());
-            if (memberVersion == version && !definition.getDropped()) {
+        VersionedEntries.scanEntries(scan, DEFINITIONS, databaseKey, lineage, (table, definition) -> {
+            if (!definition.getDropped()) {
                 if (definition.getMetadataVersion() != 0) {
                     scan.recordSeek();
                 }
-                scan.addEntry(describeTable(view, table, tableKey, definition), page::addTables);
+                scan.addEntry(describeTable(view, table, Keys.append(databaseKey, table), definition), page::addTables);
             }
-        }
+        });
         return Response.newBuilder()
                 .setTablePage(page.setHasMore(scan.finishPage()))
                 .build();
@@ -76,16 +66,7 @@ public final class Tables {
 
     /** Returns the last definition or drop of a table that a member of {@code lineage} wrote. */
     static @Nullable TableDefinition findLastDefinition(IndexView view, byte[] tableKey, Lineage lineage) {
-        long version = lineage.getVersion();
-        while (version >= 0) {
-            TableDefinition definition =
-                    DEFINITIONS.getFirst(view, encodeDefinitionKey(tableKey, version), Keys.getPrefixEnd(tableKey));
-            if (definition == null || lineage.containsVersion(definition.getVersion())) {
-                return definition;
-            }
-            version = lineage.findFloor(definition.getVersion());
-        }
-        return null;
+        return VersionedEntries.findEntry(view, DEFINITIONS, tableKey, lineage);
     }
 
     /** Returns the latest state of a table, or null if the table does not exist in the latest version. */
@@ -124,7 +105,7 @@ public final class Tables {
      */
     static void putDefinition(
             WriteBatch batch, byte[] tableKey, TableHead.Builder head, long version, @Nullable ByteString metadata) {
-        byte[] key = encodeDefinitionKey(tableKey, version);
+        byte[] key = VersionedEntries.encodeKey(tableKey, version);
         TableDefinition.Builder definition = TableDefinition.newBuilder()
                 .setVersion(version)
                 .setFirstBlockId(head.getFirstBlockId())
@@ -150,7 +131,7 @@ public final class Tables {
         if (definition.getMetadataVersion() == 0) {
             return definition.getMetadata();
         }
-        byte[] key = encodeDefinitionKey(tableKey, definition.getMetadataVersion());
+        byte[] key = VersionedEntries.encodeKey(tableKey, definition.getMetadataVersion());
         ByteString large = view.get(Family.TABLE_METADATA, key);
         return large != null
                 ? large
@@ -166,9 +147,5 @@ public final class Tables {
 
     static byte[] encodeTableKey(String database, String table) {
         return Keys.append(Keys.encode(database), table);
-    }
-
-    static byte[] encodeDefinitionKey(byte[] tableKey, long version) {
-        return Keys.append(tableKey, Keys.invertOrder(version));
     }
 }

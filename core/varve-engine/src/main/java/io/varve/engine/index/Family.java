@@ -41,6 +41,10 @@ public enum Family {
     TRANSACTION_TIMERS(23, Access.RANGE),
     /** The table metadata that is too large for its definition. */
     TABLE_METADATA(40, Access.RANGE),
+    /** The latest change of each consumer offset. */
+    OFFSET_HEADS(50, Access.RESIDENT),
+    /** Each change of a consumer offset. */
+    OFFSETS(51, Access.RANGE),
     /** The key prefixes to sweep, by due time. */
     SWEEPS(12, Access.RANGE);
 

@@ -1,4 +1,5 @@
 package io.varve.engine.ledger;
+import io.varve.protocol.v1.OffsetChange;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -73,6 +74,7 @@ public final class RequestDigests {
         Requests.getChanges(request).stream()
                 .sorted(Comparator.comparing(TableChange::getTable))
                 .forEachOrdered(change -> putContent(stream, change));
+        putOffsets(stream, request);
         if (request.hasRestore()) {
             stream.putLong(request.getRestore().getVersion());
         }
@@ -96,6 +98,7 @@ public final class RequestDigests {
             Commit commit = request.getCommit();
             stream.putBoolean(commit.hasExpectedVersion()).putLong(commit.getExpectedVersion());
             stream.putByteArray(commit.getTablesUnchanged().toByteArray()).putString(commit.getMessage());
+            putOffsets(stream, request);
         } else if (request.hasStageBatch()) {
             StageBatch stage = request.getStageBatch();
             stream.putByteArray(stage.getTransaction().toByteArray())
@@ -113,6 +116,14 @@ public final class RequestDigests {
         }
         ByteString digest = BlockCodec.encodeHash(stream.get());
         return request.getCommit().hasTransaction() ? digest.concat(digestBlockMetadata(request)) : digest;
+    }
+
+    /** Adds nothing for a commit without offsets, whose digests therefore equal those of store format 1. */
+    private static void putOffsets(HashStream128 stream, Request request) {
+        if (request.getCommit().getOffsetsCount() > 0) {
+            request.getCommit().getOffsetsList().stream().sorted(Comparator.comparing(OffsetChange::getName))
+                .forEachOrdered(change -> stream.putString(change.getName()).putLong(change.getExpectedValue()).putLong(change.getValue()));
+        }
     }
 
     private static void putContent(HashStream128 stream, TableChange change) {

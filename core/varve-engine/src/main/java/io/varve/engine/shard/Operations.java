@@ -1,4 +1,5 @@
 package io.varve.engine.shard;
+import io.varve.engine.catalog.Offsets;
 
 import io.varve.engine.catalog.Blocks;
 import io.varve.engine.catalog.Committer;
@@ -85,6 +86,7 @@ final class Operations {
             case LIST_HISTORY -> History.listHistory(query, request);
             case WATCH -> History.listChanges(query, request);
             case LIST_TAGS -> Tags.listTags(query, request);
+            case LIST_OFFSETS -> Offsets.listOffsets(query, request);
             case GET_ERASURE -> ErasureQueue.getErasure(query, request);
             case ESTIMATE_RELEASE ->
                 Expiry.estimateRelease(query, request, findMinBaseVersion(query.getView(), request));

@@ -62,7 +62,7 @@ public final class Authorizer {
     private static Permission getRequiredPermission(Request.OperationCase operation) {
         return switch (operation) {
             case GET_SNAPSHOT, LIST_TABLES, LIST_BLOCKS, READ_BLOCK, LIST_HISTORY, GET_OUTCOME -> Permission.READ;
-            case LIST_DATABASES, GET_CLUSTER_STATUS, OPERATION_NOT_SET -> Permission.READ;
+            case LIST_DATABASES, LIST_OFFSETS, GET_CLUSTER_STATUS, OPERATION_NOT_SET -> Permission.READ;
             case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES, LIST_TAGS, WATCH, ESTIMATE_RELEASE, GET_ERASURE ->
                 Permission.READ;
             case BEGIN_TRANSACTION, STAGE_BATCH, RENEW_TRANSACTION -> Permission.WRITE;

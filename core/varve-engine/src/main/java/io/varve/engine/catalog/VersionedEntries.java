@@ -1,0 +1,53 @@
+package io.varve.engine.catalog;
+
+import com.google.protobuf.MessageLite;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Keys;
+import io.varve.engine.state.StateFamily;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a family keyed by database, name and inverted version, in which an entry holds until the name's next one. */
+final class VersionedEntries {
+    private VersionedEntries() {}
+
+    static byte[] encodeKey(byte[] nameKey, long version) {
+        return Keys.append(nameKey, Keys.invertOrder(version));
+    }
+
+    /** Returns the last entry of {@code nameKey} that a member of {@code lineage} wrote. */
+    static <V extends MessageLite> @Nullable V findEntry(
+            IndexView view, StateFamily<V> family, byte[] nameKey, Lineage lineage) {
+        for (long version = lineage.getVersion(); version >= 0; version = lineage.findFloor(version)) {
+            Cursor cursor = view.scan(family.family(), encodeKey(nameKey, version), Keys.getPrefixEnd(nameKey));
+            if (!cursor.next()) {
+                break;
+            }
+            version = Versions.decodeVersion(cursor.getKey());
+            if (lineage.containsVersion(version)) {
+                return family.parseValue(cursor.getValue());
+            }
+        }
+        return null;
+    }
+
+    /** Passes each name in {@code scan} to {@code consumer}, with the entry that {@link #findEntry} would return. */
+    static <V extends MessageLite> void scanEntries(
+            PageScan scan, StateFamily<V> family, byte[] databaseKey, Lineage lineage, BiConsumer<String, V> consumer) {
+        while (scan.next()) {
+            String name = Keys.decodeName(scan.getKey(), databaseKey.length);
+            byte[] nameKey = Keys.append(databaseKey, name);
+            long version = Versions.decodeVersion(scan.getKey());
+            long memberVersion = lineage.findFloor(version);
+            if (memberVersion >= 0 && memberVersion < version) {
+                scan.skipTo(encodeKey(nameKey, memberVersion));
+                continue;
+            }
+            scan.skipTo(Keys.getPrefixEnd(nameKey));
+            if (memberVersion == version) {
+                consumer.accept(name, family.parseValue(scan.getValue()));
+            }
+        }
+    }
+}
