@@ -103,7 +103,11 @@ public final class CommitBuilder {
 
     /** Like {@link #advanceOffset}, but accepts any {@code value}. After a lower one, a consumer repeats records. */
     public CommitBuilder resetOffset(String name, long expectedValue, long value) {
-        commit.addOffsetsBuilder().setName(name).setExpectedValue(expectedValue).setValue(value).setReset(true);
+        commit.addOffsetsBuilder()
+                .setName(name)
+                .setExpectedValue(expectedValue)
+                .setValue(value)
+                .setReset(true);
         return this;
     }
 

@@ -1,5 +1,4 @@
 package io.varve.client;
-import io.varve.protocol.v1.ListOffsets;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import io.varve.protocol.v1.HistoryPage;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.ListHistory;
+import io.varve.protocol.v1.ListOffsets;
 import io.varve.protocol.v1.ListTables;
 import io.varve.protocol.v1.ListTags;
 import io.varve.protocol.v1.ListTransactions;
@@ -102,7 +102,9 @@ final class PageSources {
                 response -> newPage(
                         Lists.transform(response.getOffsetPage().getOffsetsList(), OffsetInfo::fromDescriptor),
                         response.getOffsetPage().getHasMore(),
-                        last -> listOffsets(database, query.toBuilder().setAfterName(last.name()).build())));
+                        last -> listOffsets(
+                                database,
+                                query.toBuilder().setAfterName(last.name()).build())));
     }
 
     static PageSource<ReleaseEstimatePage> estimateRelease(Database database, EstimateRelease query) {

@@ -1,11 +1,11 @@
 package io.varve.client;
-import io.varve.protocol.v1.OffsetDescriptor;
-import io.varve.protocol.v1.ListOffsets;
 
 import com.google.protobuf.ByteString;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.ListBlocks;
+import io.varve.protocol.v1.ListOffsets;
 import io.varve.protocol.v1.ListTables;
+import io.varve.protocol.v1.OffsetDescriptor;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -56,7 +56,9 @@ public final class Snapshot {
 
     /** Lists, in name order, the offsets that are not zero and whose names start with {@code prefix}. */
     public Listing<OffsetInfo> listOffsets(String prefix) {
-        return new Listing<>(PageSources.listOffsets(database, ListOffsets.newBuilder().setVersion(version).setPrefix(prefix).build()));
+        return new Listing<>(PageSources.listOffsets(
+                database,
+                ListOffsets.newBuilder().setVersion(version).setPrefix(prefix).build()));
     }
 
     /** Returns {@code table} with its metadata, or throws {@link NotFoundException}. */
@@ -149,9 +151,15 @@ public final class Snapshot {
 
     /** A name sorts before all longer names that start with it. */
     private Call<Long> startGetOffset(String name) {
-        ListOffsets.Builder query = ListOffsets.newBuilder().setVersion(version).setPrefix(name).setLimit(1);
-        return database.startRead(Request.newBuilder().setListOffsets(query), response -> response.getOffsetPage().getOffsetsList().stream()
-            .filter(offset -> offset.getName().equals(name)).mapToLong(OffsetDescriptor::getValue).findFirst().orElse(0));
+        ListOffsets.Builder query =
+                ListOffsets.newBuilder().setVersion(version).setPrefix(name).setLimit(1);
+        return database.startRead(
+                Request.newBuilder().setListOffsets(query),
+                response -> response.getOffsetPage().getOffsetsList().stream()
+                        .filter(offset -> offset.getName().equals(name))
+                        .mapToLong(OffsetDescriptor::getValue)
+                        .findFirst()
+                        .orElse(0));
     }
 
     private Call<TableInfo> startGetTable(String table) {

@@ -132,7 +132,10 @@ public final class Table {
     private CommitResult commitOnce(
             List<String> arguments, WriteOptions options, UnaryOperator<CommitBuilder> changes) {
         Job job = options.newJob(database);
-        return job.runOnce(options.addOffsetsTo(arguments), () -> options.applyTo(changes.apply(job.getDatabase().newCommit())).commit())
+        return job.runOnce(
+                        options.addOffsetsTo(arguments),
+                        () -> options.applyTo(changes.apply(job.getDatabase().newCommit()))
+                                .commit())
                 .orElseThrow();
     }
 

@@ -89,7 +89,9 @@ final class TableRewriter {
                         .map(rewrite -> rewriteBlocks(rewrite, replacements))
                         .filter(removal -> !removal.blockIds().isEmpty())
                         .toList();
-                return removals.isEmpty() && options.offsets().isEmpty() ? Optional.empty() : Optional.of(sendCommit(removals, replacements));
+                return removals.isEmpty() && options.offsets().isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(sendCommit(removals, replacements));
             } catch (RejectedException e) {
                 if (!Failures.isConflict(e.getCode()) || attempt == MAX_ATTEMPTS) {
                     throw e;

@@ -1,14 +1,14 @@
 package io.varve.table;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
-import io.varve.protocol.v1.OffsetChange;
-import io.varve.protocol.RequestValidator;
-import io.varve.client.CommitBuilder;
 
+import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.client.Job;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.RequestValidator;
+import io.varve.protocol.v1.OffsetChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public record WriteOptions(
         String message,
         @Nullable String idempotencyKey,
-        @Nullable RequestId requestId, List<OffsetChange> offsets) {
+        @Nullable RequestId requestId,
+        List<OffsetChange> offsets) {
     public static final WriteOptions DEFAULT = new WriteOptions("", null, null, List.of());
 
     public WriteOptions {
@@ -45,7 +46,11 @@ public record WriteOptions(
     /** Also {@linkplain CommitBuilder#advanceOffset advances} the offset {@code name}, atomically with the rows. */
     public WriteOptions withOffset(String name, long expectedValue, long value) {
         List<OffsetChange> changes = new ArrayList<>(offsets);
-        changes.add(OffsetChange.newBuilder().setName(name).setExpectedValue(expectedValue).setValue(value).build());
+        changes.add(OffsetChange.newBuilder()
+                .setName(name)
+                .setExpectedValue(expectedValue)
+                .setValue(value)
+                .build());
         return new WriteOptions(message, idempotencyKey, requestId, changes);
     }
 
@@ -63,8 +68,13 @@ public record WriteOptions(
 
     /** Returns a job's {@code arguments} followed by the offsets, so that a run with other offsets is not a replay. */
     List<String> addOffsetsTo(List<String> arguments) {
-        return Stream.concat(arguments.stream(), offsets.stream()
-            .map(change -> "offset " + change.getName() + "=" + change.getExpectedValue() + ":" + change.getValue()).sorted()).toList();
+        return Stream.concat(
+                        arguments.stream(),
+                        offsets.stream()
+                                .map(change -> "offset " + change.getName() + "=" + change.getExpectedValue() + ":"
+                                        + change.getValue())
+                                .sorted())
+                .toList();
     }
 
     Job newJob(Database database) {

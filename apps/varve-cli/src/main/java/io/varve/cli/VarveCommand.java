@@ -1,5 +1,4 @@
 package io.varve.cli;
-import io.varve.cli.offset.OffsetCommand;
 
 import com.google.common.collect.Iterables;
 import io.varve.cli.admin.FsckCommand;
@@ -20,6 +19,7 @@ import io.varve.cli.history.HistoryCommand;
 import io.varve.cli.history.RestoreCommand;
 import io.varve.cli.history.TagCommand;
 import io.varve.cli.history.WatchCommand;
+import io.varve.cli.offset.OffsetCommand;
 import io.varve.cli.outcome.OutcomeCommand;
 import io.varve.cli.outcome.RequestIdCommand;
 import io.varve.cli.outcome.ResolveCommand;

@@ -1,5 +1,4 @@
 package io.varve.protocol;
-import io.varve.protocol.v1.OffsetChange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -11,6 +10,7 @@ import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.JobSummary;
 import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.OffsetChange;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Restore;
 import io.varve.protocol.v1.TableChange;
@@ -176,11 +176,19 @@ public final class RequestValidator {
             String name = change.getName();
             validateName("Offset name", name);
             checkArgument(names.add(name), "Offset '%s' has more than one change", name);
-            checkArgument(change.getExpectedValue() >= 0 && change.getValue() >= 0,
-                "Offset '%s' changes from %s to %s; both must be between 0 and 2^63 - 1", name, change.getExpectedValue(), change.getValue());
+            checkArgument(
+                    change.getExpectedValue() >= 0 && change.getValue() >= 0,
+                    "Offset '%s' changes from %s to %s; both must be between 0 and 2^63 - 1",
+                    name,
+                    change.getExpectedValue(),
+                    change.getValue());
             // A commit that left its offset unchanged would not fence a second delivery of its rows.
-            checkArgument(change.getReset() || change.getValue() > change.getExpectedValue(),
-                "Offset '%s' changes from %s to %s; only a reset can leave it equal or lower", name, change.getExpectedValue(), change.getValue());
+            checkArgument(
+                    change.getReset() || change.getValue() > change.getExpectedValue(),
+                    "Offset '%s' changes from %s to %s; only a reset can leave it equal or lower",
+                    name,
+                    change.getExpectedValue(),
+                    change.getValue());
         }
     }
 

@@ -1,11 +1,11 @@
 package io.varve.cli.block;
-import io.varve.cli.command.OffsetOptions;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import io.varve.cli.command.CommitCommandBase;
 import io.varve.cli.command.CommitOptions;
+import io.varve.cli.command.OffsetOptions;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitBuilder;

@@ -1,11 +1,11 @@
 package io.varve.cli.command;
-import io.varve.client.OffsetConflictException;
 
 import com.google.common.base.Throwables;
 import io.varve.cli.output.Fields;
 import io.varve.cli.output.OutputFormat;
 import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitResult;
+import io.varve.client.OffsetConflictException;
 import io.varve.client.RequestIdReusedException;
 import io.varve.client.RequestIdentity;
 import io.varve.client.UncertainOutcomeException;

@@ -40,14 +40,19 @@ public final class OffsetCommand {
             Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(databaseName));
             printResult(new Fields()
                     .add("version", snapshot.getVersion())
-                    .addRows("offsets", snapshot.listOffsets(prefix), offset -> new Fields()
-                            .add("name", offset.name())
-                            .add("value", offset.value())
-                            .add("changed_version", offset.changedVersion())));
+                    .addRows(
+                            "offsets",
+                            snapshot.listOffsets(prefix),
+                            offset -> new Fields()
+                                    .add("name", offset.name())
+                                    .add("value", offset.value())
+                                    .add("changed_version", offset.changedVersion())));
         }
     }
 
-    @Command(name = "set", description = "Sets an offset in one new version, so that its consumer skips or repeats records.")
+    @Command(
+            name = "set",
+            description = "Sets an offset in one new version, so that its consumer skips or repeats records.")
     static final class SetCommand extends CommitCommandBase {
         @Parameters(index = "0", paramLabel = "DB", description = "The database.")
         private String databaseName = "";
@@ -58,7 +63,10 @@ public final class OffsetCommand {
         @Parameters(index = "2", paramLabel = "VALUE", description = "The new value. Zero removes the offset.")
         private long value;
 
-        @Option(names = "--expected-value", paramLabel = "N", description = "Refuses the change unless the offset has this value.")
+        @Option(
+                names = "--expected-value",
+                paramLabel = "N",
+                description = "Refuses the change unless the offset has this value.")
         private @Nullable Long expectedValue;
 
         @Override
@@ -71,10 +79,17 @@ public final class OffsetCommand {
             checkArgument(value >= 0, "VALUE is %s; expected at least 0", value);
             Database database = job.getDatabase();
             List<String> arguments = List.of("set-offset", name, String.valueOf(expectedValue), String.valueOf(value));
-            return describeCommit(job.runOnce(arguments, () -> database.newCommit()
-                            .resetOffset(name, expectedValue == null ? database.getSnapshot().getOffset(name) : expectedValue, value)
-                            .message(getMessage("Set an offset"))
-                            .commit())
+            return describeCommit(job.runOnce(
+                            arguments,
+                            () -> database.newCommit()
+                                    .resetOffset(
+                                            name,
+                                            expectedValue == null
+                                                    ? database.getSnapshot().getOffset(name)
+                                                    : expectedValue,
+                                            value)
+                                    .message(getMessage("Set an offset"))
+                                    .commit())
                     .orElseThrow());
         }
     }

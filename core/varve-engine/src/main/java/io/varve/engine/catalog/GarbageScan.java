@@ -42,7 +42,9 @@ final class GarbageScan {
             Family.RESTORES,
             Family.TAGS,
             Family.TAGGED_VERSIONS,
-            Family.TABLE_METADATA, Family.OFFSETS, Family.OFFSET_HEADS);
+            Family.TABLE_METADATA,
+            Family.OFFSETS,
+            Family.OFFSET_HEADS);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -135,7 +137,10 @@ final class GarbageScan {
             case TABLE_HEADS ->
                 Tables.HEADS.parseValue(entry.value()).getChangedVersion() >= database.getFirstVersion();
             case OFFSETS -> isOffsetNeeded(Keys.decodeName(key, databaseKey.length), Versions.decodeVersion(key));
-            case OFFSET_HEADS -> isOffsetNeeded(Keys.decodeName(key, databaseKey.length), Offsets.HEADS.parseValue(entry.value()).getVersion());
+            case OFFSET_HEADS ->
+                isOffsetNeeded(
+                        Keys.decodeName(key, databaseKey.length),
+                        Offsets.HEADS.parseValue(entry.value()).getVersion());
             case TAGS -> Tags.TAGS.parseValue(entry.value()).getVersion() >= database.getFirstVersion();
             case RESTORES, TAGGED_VERSIONS -> Versions.decodeVersion(key) >= database.getFirstVersion();
             default -> throw new IllegalArgumentException("Family " + entry.family() + " does not expire");
@@ -186,8 +191,13 @@ final class GarbageScan {
     }
 
     private boolean isOffsetNeeded(String offset, long version) {
-        return retention.isRetained(version) || isInRetainedVersion(version, lineage -> version == offsetVersions.computeIfAbsent(
-            new NameVersion(offset, lineage.getVersion()), key -> Offsets.findChangedVersion(view, name, offset, lineage)));
+        return retention.isRetained(version)
+                || isInRetainedVersion(
+                        version,
+                        lineage -> version
+                                == offsetVersions.computeIfAbsent(
+                                        new NameVersion(offset, lineage.getVersion()),
+                                        key -> Offsets.findChangedVersion(view, name, offset, lineage)));
     }
 
     /**

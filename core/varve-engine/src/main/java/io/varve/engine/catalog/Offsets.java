@@ -96,7 +96,9 @@ public final class Offsets {
         byte[] key = encodeOffsetKey(name, offset);
         OffsetEntry entry = HEADS.get(view, key);
         // A restore, or a new database of the same name, outdates every head. Expiry deletes an outdated head.
-        if (entry == null ? database.getRestoreVersion() != 0 : entry.getVersion() < Math.max(database.getRestoreVersion(), database.getFirstVersion())) {
+        if (entry == null
+                ? database.getRestoreVersion() != 0
+                : entry.getVersion() < Math.max(database.getRestoreVersion(), database.getFirstVersion())) {
             entry = VersionedEntries.findEntry(
                     view, VALUES, key, new Lineage(view, name, database, database.getVersion()));
         }

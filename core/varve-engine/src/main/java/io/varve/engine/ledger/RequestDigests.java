@@ -1,5 +1,4 @@
 package io.varve.engine.ledger;
-import io.varve.protocol.v1.OffsetChange;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.OffsetChange;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.StageBatch;
 import io.varve.protocol.v1.TableChange;
@@ -121,8 +121,11 @@ public final class RequestDigests {
     /** Adds nothing for a commit without offsets, whose digests therefore equal those of store format 1. */
     private static void putOffsets(HashStream128 stream, Request request) {
         if (request.getCommit().getOffsetsCount() > 0) {
-            request.getCommit().getOffsetsList().stream().sorted(Comparator.comparing(OffsetChange::getName))
-                .forEachOrdered(change -> stream.putString(change.getName()).putLong(change.getExpectedValue()).putLong(change.getValue()));
+            request.getCommit().getOffsetsList().stream()
+                    .sorted(Comparator.comparing(OffsetChange::getName))
+                    .forEachOrdered(change -> stream.putString(change.getName())
+                            .putLong(change.getExpectedValue())
+                            .putLong(change.getValue()));
         }
     }
 

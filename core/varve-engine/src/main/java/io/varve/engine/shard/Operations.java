@@ -1,5 +1,4 @@
 package io.varve.engine.shard;
-import io.varve.engine.catalog.Offsets;
 
 import io.varve.engine.catalog.Blocks;
 import io.varve.engine.catalog.Committer;
@@ -7,6 +6,7 @@ import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.ErasureQueue;
 import io.varve.engine.catalog.Expiry;
 import io.varve.engine.catalog.History;
+import io.varve.engine.catalog.Offsets;
 import io.varve.engine.catalog.Restorer;
 import io.varve.engine.catalog.Tables;
 import io.varve.engine.catalog.Tags;

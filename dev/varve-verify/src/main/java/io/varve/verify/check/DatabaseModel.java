@@ -20,6 +20,8 @@ import java.util.TreeSet;
  * unknown from a version without a known writer to the next create.
  */
 final class DatabaseModel {
+    final OffsetModel offsets = new OffsetModel();
+
     private final RunContext context;
     private final Map<String, TableModel> tables = new TreeMap<>();
     // Creates and restores, which count as a change of every table.
@@ -35,9 +37,10 @@ final class DatabaseModel {
             if (version.writer != null && applyWrite(version, version.writer.write)) {
                 int number = (int) version.getNumber();
                 knownVersions.set(number);
-                digests[number] = tables.values().stream()
-                        .mapToLong(TableModel::getDigest)
-                        .sum();
+                digests[number] = offsets.computeDigest(number)
+                        + tables.values().stream()
+                                .mapToLong(TableModel::getDigest)
+                                .sum();
             }
         }
     }
@@ -101,10 +104,13 @@ final class DatabaseModel {
             if (number == 0
                     || isConflicting(commit, number - 1)
                     || (isKnown(number - 1)
-                            && (lacksTarget(commit, number - 1) || hasMetadataConflict(commit, number - 1)))) {
+                            && (lacksTarget(commit, number - 1)
+                                    || hasMetadataConflict(commit, number - 1)
+                                    || offsets.hasConflict(commit, number - 1)))) {
                 context.reportViolation(STALE_PRECONDITION, "The previous version does not allow this commit", version);
             }
             applyEdits(version, commit.edits());
+            offsets.applyCommit(number, commit);
             return isKnown(number - 1);
         }
         resetVersions.add(number);
@@ -114,9 +120,11 @@ final class DatabaseModel {
                         STALE_PRECONDITION, "A restore names a version that the database lacks", version);
             }
             tables.values().forEach(table -> table.restoreContent(number, restore.version()));
+            offsets.restoreValues(number, restore.version());
             return isKnown(restore.version());
         }
         createVersion = number;
+        offsets.restoreValues(number, -1);
         for (TableModel table : tables.values()) {
             if (table.existsAt(number)) {
                 table.removeAllBlocks(number);

@@ -59,6 +59,8 @@ final class ReadCheck {
             checkContent(call, list.version());
         } else if (call.call() instanceof FetchBlock fetch) {
             checkBlock(call, fetch);
+        } else if (call.call() instanceof ClientCall.FetchOffset fetch) {
+            checkOffset(call, fetch);
         } else if (call.call() instanceof ListVersions list) {
             checkVersionList(call, list);
         } else if (call.call() instanceof ClientCall.PollFeed poll) {
@@ -123,6 +125,15 @@ final class ReadCheck {
             Violation.Kind kind = expectedHash.isPresent() ? MISSING_BLOCK : TORN_READ;
             context.reportViolation(
                     isForeign ? CROSS_TENANT : kind, "The hash of this block should be " + expectedHash, call);
+        }
+    }
+
+    private void checkOffset(RecordedCall call, ClientCall.FetchOffset fetch) {
+        long expectedValue = model.offsets.getValue(fetch.version(), fetch.name());
+        if (!isVersionAbsent(call, fetch.version())
+                && model.isKnown(fetch.version())
+                && !new CallResult.OffsetValue(expectedValue).equals(call.result())) {
+            context.reportViolation(TORN_READ, "The value of this offset should be " + expectedValue, call);
         }
     }
 

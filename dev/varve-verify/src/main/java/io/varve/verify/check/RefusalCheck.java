@@ -70,6 +70,11 @@ final class RefusalCheck {
                         && LongStream.rangeClosed(minVersion, maxVersion)
                                 .anyMatch(version ->
                                         !model.isKnown(version) || model.hasMetadataConflict(commit, version));
+            case OFFSET_CONFLICT ->
+                sent.write instanceof CommitEdits commit
+                        && LongStream.rangeClosed(minVersion, maxVersion)
+                                .anyMatch(version ->
+                                        !model.isKnown(version) || model.offsets.hasConflict(commit, version));
             case VERSION_NOT_FOUND, VERSION_EXPIRED ->
                 sent.write instanceof ClientCall.RestoreVersion restore
                         && database.retention().mayBeAbsent(restore.version(), sent.getFirstInvokeNanos(), endNanos);

@@ -51,6 +51,9 @@ public sealed interface CallResult {
     /** The first 64 bits of the hash of the bytes that a block read returned. */
     record BlockHash(long hash) implements CallResult {}
 
+    /** The value of a consumer offset. */
+    record OffsetValue(long value) implements CallResult {}
+
     /** Manifests in the order of their arrival. */
     record VersionList(List<VersionEntry> versions) implements CallResult {}
 

@@ -75,7 +75,8 @@ public sealed interface ClientCall {
             @Nullable Precondition precondition,
             String transactionId,
             String owner,
-            String jobArguments)
+            String jobArguments,
+            List<OffsetEdit> offsets)
             implements Write {
         public CommitEdits(
                 String label,
@@ -85,9 +86,12 @@ public sealed interface ClientCall {
                 @Nullable Precondition precondition,
                 String transactionId,
                 String owner) {
-            this(label, requestId, key, edits, precondition, transactionId, owner, "");
+            this(label, requestId, key, edits, precondition, transactionId, owner, "", List.of());
         }
     }
+
+    /** Changes a consumer offset, which must have {@code expectedValue}. */
+    record OffsetEdit(String name, long expectedValue, long value) {}
 
     /** Commits the content of {@code version} again. */
     record RestoreVersion(String label, String requestId, long version) implements Write {}
@@ -163,8 +167,11 @@ public sealed interface ClientCall {
     /** Opens {@code version}, or the latest version. */
     record OpenSnapshot(@Nullable Long version) implements ClientCall {}
 
-    /** Lists all tables of {@code version} and their blocks. */
+    /** Lists all offsets and tables of {@code version}, and their blocks. */
     record ListContent(long version) implements ClientCall {}
+
+    /** Reads one consumer offset. */
+    record FetchOffset(long version, String name) implements ClientCall {}
 
     /** Reads the content of a block. */
     record FetchBlock(long version, String table, long blockId) implements ClientCall {}

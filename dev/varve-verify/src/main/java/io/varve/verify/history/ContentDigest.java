@@ -4,7 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
- * The digest of a version is the sum of one term for each table and each block. A history thus stores a listing in
+ * The digest of a version is the sum of one term for each table, block and offset. A history thus stores a listing in
  * constant space, and the checker derives each version's digest from the previous one.
  */
 public final class ContentDigest {
@@ -18,6 +18,10 @@ public final class ContentDigest {
 
     public static long hashBlock(String table, long blockId, long contentHash) {
         return HASHER.hashLongLongLongToLong(hashTable(table), blockId, contentHash);
+    }
+
+    public static long hashOffset(String name, long value) {
+        return HASHER.hashLongLongToLong(HASHER.hashCharsToLong(name), value);
     }
 
     /** Returns the first 64 bits of the hash that block listings report for {@code content}. */

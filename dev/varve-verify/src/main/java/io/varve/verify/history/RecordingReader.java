@@ -2,6 +2,7 @@ package io.varve.verify.history;
 
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
+import io.varve.client.OffsetInfo;
 import io.varve.client.Snapshot;
 import io.varve.client.TransactionInfo;
 import io.varve.client.VersionInfo;
@@ -25,20 +26,30 @@ public record RecordingReader(Database database, Recorder recorder) {
                 snapshot -> new CallResult.OpenedVersion(snapshot.getVersion()));
     }
 
-    /** Lists the blocks of all tables. */
+    /** Lists the offsets and the blocks of all tables, and returns the latter. */
     public CompletableFuture<Optional<List<TableListing>>> listContent(Snapshot snapshot) {
         return recorder.recordCall(
+                        database.getName(),
+                        new ClientCall.ListContent(snapshot.getVersion()),
+                        () -> snapshot.listTables()
+                                .toListAsync()
+                                .thenCompose(tables -> Futures.collectResults(tables.stream()
+                                        .map(table -> listTable(
+                                                snapshot,
+                                                table.getName(),
+                                                new String(table.getMetadata(), StandardCharsets.UTF_8)))
+                                        .toList()))
+                                .thenCombine(snapshot.listOffsets("").toListAsync(), VersionListing::new),
+                        RecordingReader::digestListing)
+                .thenApply(result -> result.map(VersionListing::tables));
+    }
+
+    public CompletableFuture<Optional<Long>> readOffset(Snapshot snapshot, String name) {
+        return recorder.recordCall(
                 database.getName(),
-                new ClientCall.ListContent(snapshot.getVersion()),
-                () -> snapshot.listTables()
-                        .toListAsync()
-                        .thenCompose(tables -> Futures.collectResults(tables.stream()
-                                .map(table -> listTable(
-                                        snapshot,
-                                        table.getName(),
-                                        new String(table.getMetadata(), StandardCharsets.UTF_8)))
-                                .toList())),
-                RecordingReader::digestListings);
+                new ClientCall.FetchOffset(snapshot.getVersion(), name),
+                () -> snapshot.getOffsetAsync(name),
+                CallResult.OffsetValue::new);
     }
 
     public CompletableFuture<Optional<byte[]>> readBlock(Snapshot snapshot, String table, long blockId) {
@@ -69,6 +80,8 @@ public record RecordingReader(Database database, Recorder recorder) {
     /** The metadata and blocks of one table. */
     public record TableListing(String table, String metadata, List<BlockInfo> blocks) {}
 
+    private record VersionListing(List<TableListing> tables, List<OffsetInfo> offsets) {}
+
     private static CompletableFuture<TableListing> listTable(Snapshot snapshot, String table, String metadata) {
         return snapshot.listBlocks(table).toListAsync().thenApply(blocks -> {
             // The digest does not depend on the order, so a wrong order is recorded as an unexpected error.
@@ -80,10 +93,12 @@ public record RecordingReader(Database database, Recorder recorder) {
         });
     }
 
-    private static CallResult digestListings(List<TableListing> listings) {
+    private static CallResult digestListing(VersionListing version) {
         long blockCount = 0;
-        long digest = 0;
-        for (TableListing listing : listings) {
+        long digest = version.offsets().stream()
+                .mapToLong(offset -> ContentDigest.hashOffset(offset.name(), offset.value()))
+                .sum();
+        for (TableListing listing : version.tables()) {
             blockCount += listing.blocks().size();
             digest += ContentDigest.hashTable(listing.table() + listing.metadata());
             for (BlockInfo block : listing.blocks()) {

@@ -22,6 +22,7 @@ enum Action {
     DELETE_JOB(ImportActions::runDeleteJob),
     LEASE_RACE(ImportActions::raceWithExpiry),
     TAKE_OVER(ImportActions::takeOverImport),
+    CONSUME(OffsetActions::consumeBatch),
     TAG(HistoryActions::tagVersion),
     RESTORE(HistoryActions::restoreVersion),
     EXPIRE(HistoryActions::expireVersions),

@@ -4,6 +4,7 @@ import io.varve.client.CommitBuilder;
 import io.varve.client.RequestIdentity;
 import io.varve.protocol.RequestId;
 import io.varve.verify.history.ClientCall;
+import io.varve.verify.history.ClientCall.OffsetEdit;
 import io.varve.verify.history.ClientCall.Precondition;
 import io.varve.verify.history.ClientCall.TableEdit;
 import io.varve.verify.history.ContentDigest;
@@ -23,6 +24,7 @@ final class CommitPlan {
 
     private final String label;
     private final List<TableEdit> edits = new ArrayList<>();
+    private final List<OffsetEdit> offsets = new ArrayList<>();
     private final List<byte[]> contents = new ArrayList<>();
     private @Nullable Precondition precondition;
     private @Nullable RequestId requestId;
@@ -90,6 +92,21 @@ final class CommitPlan {
         }
     }
 
+    CommitPlan editOffset(OffsetEdit edit) {
+        offsets.add(edit);
+        return this;
+    }
+
+    static void copyOffsets(List<OffsetEdit> offsets, CommitBuilder builder) {
+        for (OffsetEdit edit : offsets) {
+            if (edit.value() > edit.expectedValue()) {
+                builder.advanceOffset(edit.name(), edit.expectedValue(), edit.value());
+            } else {
+                builder.resetOffset(edit.name(), edit.expectedValue(), edit.value());
+            }
+        }
+    }
+
     CommitPlan dropTable(String table) {
         edits.add(new TableEdit(table, List.of(), List.of(), false, true));
         return this;
@@ -123,7 +140,9 @@ final class CommitPlan {
                 List.copyOf(edits),
                 precondition,
                 "",
-                "");
+                "",
+                "",
+                List.copyOf(offsets));
     }
 
     CommitBuilder copyTo(CommitBuilder builder) {
@@ -143,6 +162,7 @@ final class CommitPlan {
             builder.expectTablesUnchanged(
                     precondition.version(), precondition.tables().toArray(String[]::new));
         }
+        copyOffsets(offsets, builder);
         Optional.ofNullable(requestId).ifPresent(builder::requestId);
         Optional.ofNullable(key).ifPresent(builder::idempotencyKey);
         return builder.message(label);

@@ -143,7 +143,7 @@ final class ImportActions {
     }
 
     /** Stops the renewals once {@code work} is complete, and reads the state that it left. */
-    private static CompletableFuture<?> releaseAfter(StagedImport owner, CompletableFuture<?> work) {
+    static CompletableFuture<?> releaseAfter(StagedImport owner, CompletableFuture<?> work) {
         return work.thenCompose(unused -> owner.detachOwner())
                 .thenCompose(unused -> StagedImport.callAsOperator(owner.tenant, owner.getId(), false));
     }

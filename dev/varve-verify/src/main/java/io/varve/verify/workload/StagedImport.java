@@ -156,7 +156,11 @@ final class StagedImport {
 
     /** Commits the staged blocks, with a precondition if {@code expectedVersion} is not null. */
     CompletableFuture<Optional<CommitResult>> commitImport(@Nullable Long expectedVersion) {
-        return commitEdits(listStagedEdits(), expectedVersion);
+        return commitEdits(listStagedEdits(), List.of(), expectedVersion);
+    }
+
+    CompletableFuture<Optional<CommitResult>> commitWithOffset(ClientCall.OffsetEdit offset) {
+        return commitEdits(listStagedEdits(), List.of(offset), null);
     }
 
     /** Repeats an uncertain commit up to {@code attemptCount} times in all, and then resolves the last exception's identity. */
@@ -198,6 +202,7 @@ final class StagedImport {
                                         null)
                                 : edit)
                         .toList(),
+                List.of(),
                 null);
     }
 
@@ -214,10 +219,11 @@ final class StagedImport {
     }
 
     private CompletableFuture<Optional<CommitResult>> commitEdits(
-            List<ClientCall.TableEdit> edits, @Nullable Long expectedVersion) {
+            List<ClientCall.TableEdit> edits, List<ClientCall.OffsetEdit> offsets, @Nullable Long expectedVersion) {
         String label = tenant.worker.generateLabel();
         CommitBuilder builder = transaction.newCommit().message(label);
         edits.forEach(edit -> CommitPlan.copyRewrite(edit, builder));
+        CommitPlan.copyOffsets(offsets, builder);
         ClientCall.Precondition precondition = null;
         if (expectedVersion != null) {
             builder.expectVersion(expectedVersion);
@@ -225,7 +231,7 @@ final class StagedImport {
         }
         return tenant.sendWrite(
                 new ClientCall.CommitEdits(
-                        label, "", key, edits, precondition, getId(), transaction.getOwner(), jobArguments),
+                        label, "", key, edits, precondition, getId(), transaction.getOwner(), jobArguments, offsets),
                 () -> builder.commitAsync()
                         .whenComplete(
                                 (result, error) -> commitError = error == null ? null : Futures.unwrapCause(error)));

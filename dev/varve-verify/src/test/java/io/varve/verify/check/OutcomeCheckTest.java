@@ -25,6 +25,7 @@ import io.varve.verify.history.CallResult.Receipt;
 import io.varve.verify.history.ClientCall.CommitEdits;
 import io.varve.verify.history.ClientCall.Drop;
 import io.varve.verify.history.ClientCall.LookUp;
+import io.varve.verify.history.ClientCall.OffsetEdit;
 import io.varve.verify.history.ClientCall.Precondition;
 import io.varve.verify.history.ClientCall.TableEdit;
 import io.varve.verify.history.Marker;
@@ -210,6 +211,26 @@ class OutcomeCheckTest {
         assertThat(history.finishAndCheck().violations())
                 .extracting(Violation::kind)
                 .containsExactly(UNJUSTIFIED_REFUSAL);
+    }
+
+    @Test
+    void findsAcceptedStaleOffset() {
+        history.addCommit(newOffsetCommit("b", 5));
+        assertThat(history.findViolations()).containsExactly(STALE_PRECONDITION);
+    }
+
+    @Test
+    void findsOnlyTheUnjustifiedOffsetConflict() {
+        history.addCall(newOffsetCommit("stale", 5), newRejection(FailureCode.OFFSET_CONFLICT));
+        history.addCall(newOffsetCommit("current", 0), newRejection(FailureCode.OFFSET_CONFLICT));
+        assertThat(history.finishAndCheck().violations())
+                .extracting(Violation::kind)
+                .containsExactly(UNJUSTIFIED_REFUSAL);
+    }
+
+    private static CommitEdits newOffsetCommit(String label, long expectedValue) {
+        return new CommitEdits(
+                label, "", "", newEdits(label), null, "", "", "", List.of(new OffsetEdit("offset", expectedValue, 0)));
     }
 
     private static CommitEdits newMetadataCommit(String label, String expectedMetadata) {
