@@ -1,14 +1,20 @@
 package io.varve.engine.flow;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.varve.protocol.Failures;
 import io.varve.protocol.LoadShedder;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.Response;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares an executor between owners by the measured cost of their turns, with start-time fair queueing, and sheds only
+ * Shares an executor between owners by the measured cost of their turns, with deficit round robin, and sheds only
  * an owner whose own turns stay late (journal/flow-control.md). It submits one turn at a time, so the executor's other
  * tasks never wait behind a backlog. It has no timer, and no state for an owner without a backlog. Thread-safe.
  */
@@ -29,6 +35,9 @@ public final class AdmissionQueue {
     /** While no turn has waited longer, turns run in arrival order, which saves the lookups by owner. */
     private static final long MAX_UNORDERED_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** What each flow may use in one round: a few commits. */
+    private static final long QUANTUM_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
     /** Converts written bytes to time, so that owners also share a saturated log or link evenly. */
     private static final int NANOS_PER_BYTE = 10;
 
@@ -38,36 +47,58 @@ public final class AdmissionQueue {
     private static final Response LATE_RESPONSE =
             Failures.newOverloadResponse("The database sends more requests than its share of the node can serve");
 
-    private record Turn(Job job, Runnable task, long enqueueNanos) {}
+    private static final class Turn {
+        final Job job;
+        final Runnable task;
+        final long enqueueNanos;
 
-    private record QueuedTurn(Turn turn, int flowLength) {}
+        /** Null unless the turn has waited in a flow. */
+        @Nullable
+        Flow flow;
 
-    private record FlowKey(String owner, Job.Lane lane) {}
+        /** The flow's length just after this turn joined it. */
+        int flowLength;
 
-    /** The waiting turns of one owner and lane. An empty flow remains until it is due again, so its cost is not forgotten. */
+        Turn(Job job, Runnable task, long enqueueNanos) {
+            this.job = job;
+            this.task = task;
+            this.enqueueNanos = enqueueNanos;
+        }
+    }
+
+    /** The waiting turns of one owner and lane. An empty flow remains while its credit is negative. */
     private static final class Flow {
-        final FlowKey key;
-        final Queue<QueuedTurn> turns = new ArrayDeque<>(1);
+        final String owner;
+        final Job.Lane lane;
+        final Queue<Turn> turns = new ArrayDeque<>(1);
         final LoadShedder shedder = new LoadShedder();
-
-        /** The virtual time at which the next turn is due. */
-        long dueTime;
-
-        /** Orders flows with equal due times. */
-        long sequence;
-
+        long creditNanos = QUANTUM_NANOS;
         volatile int length;
         volatile long oldestEnqueueNanos;
 
-        Flow(FlowKey key) {
-            this.key = key;
+        Flow(String owner, Job.Lane lane) {
+            this.owner = owner;
+            this.lane = lane;
         }
 
-        void publishBacklog() {
+        void addTurn(Turn turn) {
+            if (turns.isEmpty()) {
+                oldestEnqueueNanos = turn.enqueueNanos;
+            }
+            turns.add(turn);
+            turn.flow = this;
+            turn.flowLength = turns.size();
+            length = turns.size();
+        }
+
+        Turn removeTurn(long nowNanos) {
+            Turn turn = turns.remove();
             if (!turns.isEmpty()) {
-                oldestEnqueueNanos = turns.element().turn().enqueueNanos();
+                oldestEnqueueNanos = turns.element().enqueueNanos;
             }
             length = turns.size();
+            shedder.recordDelay(turn.enqueueNanos, turn.flowLength, nowNanos);
+            return turn;
         }
 
         boolean shouldShed(Environment environment) {
@@ -85,16 +116,15 @@ public final class AdmissionQueue {
     private final Queue<Turn> arrivals = new ConcurrentLinkedQueue<>();
 
     /** Changed only under the lock. */
-    private final Map<FlowKey, Flow> flows = new ConcurrentHashMap<>();
+    private final ImmutableMap<Job.Lane, Map<String, Flow>> flowsByLane =
+            Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Job.Lane.class), lane -> new ConcurrentHashMap<>()));
 
+    private volatile boolean hasFlow;
     private volatile boolean hasReadyFlow;
 
     // Guarded by this.
-    private final NavigableSet<Flow> readyFlows = new TreeSet<>((left, right) -> left.dueTime == right.dueTime
-            ? Long.compare(left.sequence, right.sequence)
-            : Long.compare(left.dueTime, right.dueTime));
-    private long virtualTime;
-    private long nextSequence;
+    private final Queue<Flow> readyFlows = new ArrayDeque<>(1);
+    private final IdentityHashMap<CompletableFuture<?>, List<Flow>> flowsByBlocker = new IdentityHashMap<>(1);
 
     /** At most {@code concurrency} turns run at once: one on an event loop. */
     public AdmissionQueue(Environment environment, Executor executor, int concurrency) {
@@ -105,7 +135,7 @@ public final class AdmissionQueue {
 
     /** Returns the response that sheds a new job of {@code owner} in {@code lane}, or null. A shed job must never start (R11). */
     public @Nullable Response findShedResponse(String owner, Job.Lane lane) {
-        Flow flow = flows.isEmpty() ? null : flows.get(new FlowKey(owner, lane));
+        Flow flow = hasFlow ? getFlows(lane).get(owner) : null;
         return (flow != null && flow.shouldShed(environment)) || environment.injectsOverload() ? LATE_RESPONSE : null;
     }
 
@@ -134,14 +164,14 @@ public final class AdmissionQueue {
             if (hasReadyFlow) {
                 startWorkerIfNeeded();
             }
-            Job job = turn.job();
+            Job job = turn.job;
             if (job.isExpired(startNanos)) {
                 job.onDeadlineExceeded();
                 return;
             }
-            long byteCount = job.runTurn(turn.task());
-            if (!flows.isEmpty()) {
-                chargeFlow(job, environment.nanoTime() - startNanos + NANOS_PER_BYTE * byteCount);
+            long byteCount = job.runTurn(turn.task);
+            if (turn.flow != null) {
+                chargeFlow(turn.flow, environment.nanoTime() - startNanos + NANOS_PER_BYTE * byteCount);
             }
         } finally {
             idleWorkers.release();
@@ -152,73 +182,74 @@ public final class AdmissionQueue {
     private synchronized @Nullable Turn takeTurn(long nowNanos) {
         Turn oldest = arrivals.peek();
         if (oldest != null
-                && flows.isEmpty()
-                && nowNanos - oldest.enqueueNanos() < MAX_UNORDERED_NANOS
-                && oldest.job().findBlocker() == null) {
+                && !hasFlow
+                && nowNanos - oldest.enqueueNanos < MAX_UNORDERED_NANOS
+                && oldest.job.findBlocker() == null) {
             return arrivals.remove();
         }
         for (Turn turn = arrivals.poll(); turn != null; turn = arrivals.poll()) {
-            addToFlow(turn);
+            getOrCreateFlow(turn.job.getOwner(), turn.job.getLane()).addTurn(turn);
         }
         Turn turn = null;
         while (turn == null && !readyFlows.isEmpty()) {
-            turn = takeTurnOrRemoveFlow(readyFlows.first(), nowNanos);
+            turn = visitFirstFlow(nowNanos);
         }
         hasReadyFlow = turn != null;
+        hasFlow = turn != null || !flowsByBlocker.isEmpty();
         return turn;
     }
 
-    private void addToFlow(Turn turn) {
-        FlowKey key = new FlowKey(turn.job().getOwner(), turn.job().getLane());
-        Flow flow = flows.get(key);
-        if (flow == null) {
-            flow = new Flow(key);
-            flows.put(key, flow);
-            addReadyFlow(flow);
-        }
-        flow.turns.add(new QueuedTurn(turn, flow.turns.size() + 1));
-        flow.publishBacklog();
+    private Map<String, Flow> getFlows(Job.Lane lane) {
+        return requireNonNull(flowsByLane.get(lane));
     }
 
-    private @Nullable Turn takeTurnOrRemoveFlow(Flow flow, long nowNanos) {
-        virtualTime = flow.dueTime;
-        QueuedTurn head = flow.turns.peek();
-        if (head == null) {
-            readyFlows.remove(flow);
-            flows.remove(flow.key);
-            return null;
+    private Flow getOrCreateFlow(String owner, Job.Lane lane) {
+        Flow flow = getFlows(lane).get(owner);
+        if (flow == null) {
+            flow = new Flow(owner, lane);
+            getFlows(lane).put(owner, flow);
+            readyFlows.add(flow);
         }
-        Job job = head.turn().job();
-        CompletableFuture<?> blocker = job.isExpired(nowNanos) ? null : job.findBlocker();
+        return flow;
+    }
+
+    /** Returns a turn of the first ready flow, or else removes that flow from the front. */
+    private @Nullable Turn visitFirstFlow(long nowNanos) {
+        Flow flow = readyFlows.element();
+        Turn head = flow.turns.peek();
+        CompletableFuture<?> blocker = head == null || head.job.isExpired(nowNanos) ? null : head.job.findBlocker();
         if (blocker != null) {
-            readyFlows.remove(flow);
+            blockFlow(readyFlows.remove(), blocker);
+        } else if (flow.creditNanos <= 0) {
+            // A flow without competitors owes nothing.
+            flow.creditNanos = QUANTUM_NANOS + (readyFlows.size() == 1 ? 0 : flow.creditNanos);
+            readyFlows.add(readyFlows.remove());
+        } else if (head == null) {
+            getFlows(flow.lane).remove(readyFlows.remove().owner);
+        } else {
+            return flow.removeTurn(nowNanos);
+        }
+        return null;
+    }
+
+    /** The flows of one blocker keep their order, so that each gets its turn if only a few can run between two blockers. */
+    private void blockFlow(Flow flow, CompletableFuture<?> blocker) {
+        List<Flow> flows = flowsByBlocker.computeIfAbsent(blocker, ignored -> new ArrayList<>());
+        flows.add(flow);
+        if (flows.size() == 1) {
             blocker.whenComplete((result, error) -> {
-                addReadyFlow(flow);
+                unblockFlows(blocker);
                 startWorkerIfNeeded();
             });
-            return null;
-        }
-        flow.turns.remove();
-        flow.publishBacklog();
-        flow.shedder.recordDelay(head.turn().enqueueNanos(), head.flowLength(), nowNanos);
-        return head.turn();
-    }
-
-    private synchronized void chargeFlow(Job job, long cost) {
-        Flow flow = flows.get(new FlowKey(job.getOwner(), job.getLane()));
-        if (flow != null) {
-            boolean isReady = readyFlows.remove(flow);
-            flow.dueTime += Math.max(1, cost);
-            if (isReady) {
-                addReadyFlow(flow);
-            }
         }
     }
 
-    private synchronized void addReadyFlow(Flow flow) {
-        flow.dueTime = Math.max(flow.dueTime, virtualTime);
-        flow.sequence = nextSequence++;
-        readyFlows.add(flow);
+    private synchronized void unblockFlows(CompletableFuture<?> blocker) {
+        readyFlows.addAll(requireNonNull(flowsByBlocker.remove(blocker)));
         hasReadyFlow = true;
+    }
+
+    private synchronized void chargeFlow(Flow flow, long costNanos) {
+        flow.creditNanos -= costNanos;
     }
 }

@@ -3,9 +3,11 @@ package io.varve.engine.flow;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Response;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 
 /**
  * Bounds the memory that a node holds for its tenants. Each stage has a guaranteed eighth, and the stages share the rest.
@@ -34,8 +36,6 @@ public final class MemoryPool {
     /** An owner of at most this much may also use the last free bytes. */
     private static final long SMALL_OWNER_BYTES = 1 << 20;
 
-    private record OwnerKey(Stage stage, String owner) {}
-
     private final long capacityBytes;
     private final long guaranteedBytes;
 
@@ -43,7 +43,9 @@ public final class MemoryPool {
     private final long headroomBytes;
 
     private final AtomicLongArray usedBytes = new AtomicLongArray(STAGE_COUNT);
-    private final Map<OwnerKey, Long> bytesByOwner = new ConcurrentHashMap<>();
+    private final List<Map<String, Long>> bytesByOwner = Stream.<Map<String, Long>>generate(ConcurrentHashMap::new)
+            .limit(STAGE_COUNT)
+            .toList();
 
     public MemoryPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -108,13 +110,14 @@ public final class MemoryPool {
             if (byteCount == 0) {
                 return true;
             }
-            OwnerKey key = getUsedBytes(stage) + byteCount > headroomBytes ? new OwnerKey(stage, owner) : null;
-            if (!tryAddBytes(stage, byteCount, key == null ? 0 : bytesByOwner.getOrDefault(key, 0L))) {
+            boolean isAttributed = getUsedBytes(stage) + byteCount > headroomBytes;
+            long heldBytes = isAttributed ? bytesByOwner.get(stage.ordinal()).getOrDefault(owner, 0L) : 0;
+            if (!tryAddBytes(stage, byteCount, heldBytes)) {
                 return false;
             }
             reservedBytes = byteCount;
-            if (key != null) {
-                attributeBytes(key, byteCount);
+            if (isAttributed) {
+                attributeBytes(byteCount);
             }
             return true;
         }
@@ -123,13 +126,15 @@ public final class MemoryPool {
             addBytes(stage, -reservedBytes);
             reservedBytes = 0;
             if (attributedBytes > 0) {
-                attributeBytes(new OwnerKey(stage, owner), -attributedBytes);
+                attributeBytes(-attributedBytes);
             }
         }
 
-        private void attributeBytes(OwnerKey key, long byteCount) {
+        private void attributeBytes(long byteCount) {
             attributedBytes += byteCount;
-            bytesByOwner.merge(key, byteCount, (held, added) -> held + added == 0 ? null : held + added);
+            bytesByOwner
+                    .get(stage.ordinal())
+                    .merge(owner, byteCount, (held, added) -> held + added == 0 ? null : held + added);
         }
     }
 }

@@ -52,14 +52,10 @@ public final class WriteWindow {
         return blocker;
     }
 
-    private boolean isFull() {
-        return pendingBytes >= windowBytes || pendingCount >= MAX_WRITE_COUNT;
-    }
-
     private synchronized long startWrite(long byteCount) {
         pendingBytes += byteCount;
         pendingCount++;
-        if (isFull() && blocker == null) {
+        if ((pendingBytes >= windowBytes || pendingCount >= MAX_WRITE_COUNT) && blocker == null) {
             blocker = new CompletableFuture<>();
         }
         return pendingBytes;
@@ -76,7 +72,8 @@ public final class WriteWindow {
             windowBytes = Longs.constrainToRange(estimateBytes, minBytes, MAX_GROWTH_FACTOR * minBytes);
         }
 
-        if (isFull()) {
+        // All blocked flows wake together, so there should be room for many of them.
+        if (pendingBytes >= windowBytes || pendingCount > MAX_WRITE_COUNT * 7 / 8) {
             return null;
         }
         CompletableFuture<Void> ended = blocker;
