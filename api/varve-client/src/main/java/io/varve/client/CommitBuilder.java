@@ -7,8 +7,11 @@ import com.google.protobuf.ByteString;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.RequestValidator;
+import io.varve.protocol.v1.ColumnBounds;
 import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.Insertion;
 import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.NoInsertion;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
@@ -124,6 +127,24 @@ public final class CommitBuilder {
         checkArgument(tables.length > 0, "tables is empty");
         commit.setTablesUnchanged(
                 TablesUnchanged.newBuilder().setSinceVersion(sinceVersion).addAllTables(List.of(tables)));
+        return this;
+    }
+
+    /**
+     * Declares that the first {@code blockCount} blocks that the commit adds to {@code table} hold new rows within {@code
+     * bounds}, and that its other blocks hold rows of the removed ones.
+     */
+    public CommitBuilder declareInsertion(String table, int blockCount, List<ColumnBounds> bounds) {
+        getChange(table)
+                .setInsertion(Insertion.newBuilder().setBlockCount(blockCount).addAllBounds(bounds));
+        return this;
+    }
+
+    /** Requires that no version after {@code sinceVersion} is a restore, or declared an insertion that overlaps {@code bounds}. */
+    public CommitBuilder expectNoInsertion(String table, long sinceVersion, List<ColumnBounds> bounds) {
+        getChange(table)
+                .setNoInsertion(
+                        NoInsertion.newBuilder().setSinceVersion(sinceVersion).addAllBounds(bounds));
         return this;
     }
 

@@ -19,7 +19,11 @@ public record VersionInfo(
         String message,
         List<Change> changes,
         OptionalLong restoredVersion) {
-    /** The change to one table. Added blocks have consecutive ids from {@code firstBlockId}. */
+    /**
+     * The change to one table. Added blocks have consecutive ids from {@code firstBlockId}.
+     *
+     * @param insertedBlockCount see {@link CommitBuilder#declareInsertion}
+     */
     public record Change(
             String table,
             long firstBlockId,
@@ -28,7 +32,30 @@ public record VersionInfo(
             boolean created,
             boolean truncated,
             boolean dropped,
-            boolean metadataChanged) {
+            boolean metadataChanged,
+            int insertedBlockCount) {
+        /** Describes a change without a declared insertion. */
+        public Change(
+                String table,
+                long firstBlockId,
+                int addedBlockCount,
+                List<Long> removedBlockIds,
+                boolean created,
+                boolean truncated,
+                boolean dropped,
+                boolean metadataChanged) {
+            this(
+                    table,
+                    firstBlockId,
+                    addedBlockCount,
+                    removedBlockIds,
+                    created,
+                    truncated,
+                    dropped,
+                    metadataChanged,
+                    0);
+        }
+
         private static Change fromDelta(TableDelta delta) {
             return new Change(
                     delta.getTable(),
@@ -38,7 +65,8 @@ public record VersionInfo(
                     delta.getCreated(),
                     delta.getTruncated(),
                     delta.getDropped(),
-                    delta.getMetadataChanged());
+                    delta.getMetadataChanged(),
+                    delta.getInsertedBlockCount());
         }
     }
 

@@ -93,20 +93,6 @@ record BlockStatistics(int rowCount, Map<String, List<byte[]>> bounds) {
         }
     }
 
-    /** Returns false only if the block has the stored {@code column} and none of its values is in {@code range}. */
-    boolean mayOverlap(Column column, ColumnRange range) {
-        List<byte[]> keys = bounds.get(column.name());
-        // The bounds of SQL text do not follow the order of its values.
-        if (keys == null || column.type().allowsTextBlocks()) {
-            return true;
-        }
-        byte[] lowerKey =
-                SortKeys.encodeValue(column.type(), range.lowerBound()).orElse(keys.get(1));
-        byte[] upperKey =
-                SortKeys.encodeValue(column.type(), range.upperBound()).orElse(keys.get(0));
-        return Arrays.compareUnsigned(lowerKey, keys.get(1)) <= 0 && Arrays.compareUnsigned(upperKey, keys.get(0)) >= 0;
-    }
-
     private static void writeBytes(ByteBuffer buffer, byte[] bytes) {
         buffer.put((byte) bytes.length).put(bytes);
     }

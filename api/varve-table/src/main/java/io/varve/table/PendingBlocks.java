@@ -3,44 +3,55 @@ package io.varve.table;
 import io.varve.client.CommitBuilder;
 import io.varve.client.Database;
 import io.varve.client.Job;
+import io.varve.client.Savepoint;
 import io.varve.client.Transaction;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The blocks that one commit adds. A single block travels in the commit itself, and more are staged in a transaction. */
+/**
+ * The blocks that one commit adds: first those with new rows, then those with copies of existing rows. A few megabytes
+ * travel in the commit itself, and more are staged in a transaction.
+ */
 final class PendingBlocks implements AutoCloseable {
-    private record TableBlock(String table, EncodedBlock block) {}
+    /** Holds the copy of one full block beside a small upsert. */
+    private static final int MAX_UNSTAGED_BYTES = 4 << 20;
+
+    private record TableBlock(String table, EncodedBlock block, boolean isCopy) {}
 
     private final Database database;
-    private @Nullable TableBlock onlyBlock;
+    private final List<TableBlock> unstagedBlocks = new ArrayList<>();
     private @Nullable Transaction transaction;
+    private @Nullable Savepoint beforeCopies;
 
     PendingBlocks(Job job) {
         database = job.getDatabase();
     }
 
-    void addBlock(String table, EncodedBlock block) {
-        if (transaction == null) {
-            TableBlock first = onlyBlock;
-            if (first == null) {
-                onlyBlock = new TableBlock(table, block);
-                return;
-            }
-            transaction = database.beginTransaction();
-            onlyBlock = null;
-            addBlock(first.table(), first.block());
+    boolean isStaged() {
+        return transaction != null;
+    }
+
+    void addNewBlock(String table, EncodedBlock block) {
+        addBlock(new TableBlock(table, block, false));
+    }
+
+    void addCopy(String table, EncodedBlock block) {
+        addBlock(new TableBlock(table, block, true));
+    }
+
+    void discardCopies() {
+        unstagedBlocks.removeIf(TableBlock::isCopy);
+        if (transaction != null && beforeCopies != null) {
+            transaction.rollbackTo(beforeCopies);
         }
-        transaction.stageImmutableBlock(table, block.content, block.metadata, BlockSections::compressContent);
     }
 
     CommitBuilder newCommit() {
         CommitBuilder commit = transaction == null ? database.newCommit() : transaction.newCommit();
-        return onlyBlock == null
-                ? commit
-                : commit.addBlock(
-                        onlyBlock.table(),
-                        onlyBlock.block().content,
-                        onlyBlock.block().metadata,
-                        BlockSections::compressContent);
+        unstagedBlocks.forEach(entry -> commit.addBlock(
+                entry.table(), entry.block().content, entry.block().metadata, BlockSections::compressContent));
+        return commit;
     }
 
     /** Discards the blocks unless they are committed. */
@@ -49,5 +60,27 @@ final class PendingBlocks implements AutoCloseable {
         if (transaction != null) {
             transaction.close();
         }
+    }
+
+    private void addBlock(TableBlock added) {
+        unstagedBlocks.add(added);
+        if (transaction == null) {
+            if (unstagedBlocks.size() == 1
+                    || unstagedBlocks.stream()
+                                    .mapToLong(entry -> entry.block().content.length)
+                                    .sum()
+                            <= MAX_UNSTAGED_BYTES) {
+                return;
+            }
+            transaction = database.beginTransaction();
+        }
+        for (TableBlock entry : unstagedBlocks) {
+            if (entry.isCopy() && beforeCopies == null) {
+                beforeCopies = transaction.createSavepoint();
+            }
+            transaction.stageImmutableBlock(
+                    entry.table(), entry.block().content, entry.block().metadata, BlockSections::compressContent);
+        }
+        unstagedBlocks.clear();
     }
 }

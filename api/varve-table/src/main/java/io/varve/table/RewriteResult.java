@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The result of a delete or a compaction.
+ * The result of a transaction, a delete or a compaction.
  *
  * @param version the new version or, if no block had to change, the latest one
+ * @param deletedRowCount includes the rows that an upsert replaced
  * @param replayed whether an earlier call with the same key or request id had this result
  * @param undone see {@link CommitResult#undone}
  */

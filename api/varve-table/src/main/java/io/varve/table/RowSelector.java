@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -32,29 +31,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the rows of a delete: those of the version that its first attempt read. A later attempt reads a newer version,
- * in which a compaction may have merged them with appended rows. It tells these apart by value, which is exact because
+ * in which a compaction may have merged them with newer rows. It tells these apart by value, which is exact because
  * equal rows are interchangeable.
  */
 final class RowSelector {
     private final Database database;
-    private final List<ColumnRange> ranges;
-    private final Function<RowBlock, BitSet> matcher;
+    private final TableEdit edit;
 
-    private final Set<Long> appendedBlockIds = new HashSet<>();
-    // The matching rows of the appended blocks that have been rewritten, and those that this attempt has not seen yet.
+    private final Set<Long> newBlockIds = new HashSet<>();
+    // The matching rows of the new blocks that have been rewritten, and those that this attempt has not seen yet.
     private final Multiset<Object> mergedRows = HashMultiset.create();
     private Multiset<Object> unseenRows = HashMultiset.create();
     private final List<TableSchema> mergedSchemas = new ArrayList<>();
     private @Nullable TableSnapshot table;
 
-    RowSelector(Database database, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher) {
+    RowSelector(Database database, TableEdit edit) {
         this.database = database;
-        this.ranges = ranges;
-        this.matcher = matcher;
+        this.edit = edit;
     }
 
-    /** Begins an attempt on {@code latest}, and returns the blocks that can have a row to delete. */
-    Iterable<BlockInfo> selectBlocks(TableSnapshot latest) {
+    void beginAttempt(TableSnapshot latest) {
         if (table != null) {
             // Rows are compared by column name and value, and the matcher reads the first attempt's columns.
             latest.checkColumns(table.getSchema());
@@ -69,12 +65,16 @@ final class RowSelector {
         mergedSchemas.forEach(latest::checkColumns);
         table = latest;
         unseenRows = HashMultiset.create(mergedRows);
-        return Iterables.filter(latest.listBlocks(ranges), block -> !appendedBlockIds.contains(block.getId()));
+    }
+
+    /** Returns whether all rows of {@code block} were written after the first attempt began. */
+    boolean isNew(BlockInfo block) {
+        return newBlockIds.contains(block.getId());
     }
 
     /** Returns the indexes of the rows of {@code block} to delete. */
     BitSet selectRows(RowBlock block) {
-        BitSet matches = matcher.apply(block);
+        BitSet matches = edit.matchFilters(block);
         BitSet selected = (BitSet) matches.clone();
         if (!unseenRows.isEmpty()) {
             forEachRow(
@@ -94,20 +94,20 @@ final class RowSelector {
         }
         for (VersionInfo.Change change :
                 Iterables.filter(version.changes(), change -> change.table().equals(name))) {
-            if (change.removedBlockIds().isEmpty()) {
-                LongStream.range(0, change.addedBlockCount())
-                        .forEach(index -> appendedBlockIds.add(change.firstBlockId() + index));
-            }
+            LongStream.range(
+                            0,
+                            change.removedBlockIds().isEmpty() ? change.addedBlockCount() : change.insertedBlockCount())
+                    .forEach(index -> newBlockIds.add(change.firstBlockId() + index));
             Set<Long> mergedIds = change.removedBlockIds().stream()
-                    .filter(appendedBlockIds::contains)
+                    .filter(newBlockIds::contains)
                     .collect(Collectors.toSet());
             if (!mergedIds.isEmpty()) {
                 TableSnapshot before = TableSnapshot.open(database.getSnapshot(version.version() - 1), name);
                 mergedSchemas.add(before.getSchema());
-                before.readBlocks(
-                                Iterables.filter(before.listBlocks(ranges), block -> mergedIds.contains(block.getId())))
-                        .forEach(block ->
-                                forEachRow(before, block, matcher.apply(block), (row, index) -> mergedRows.add(row)));
+                before.readBlocks(Iterables.filter(
+                                edit.listCandidates(before), block -> mergedIds.contains(block.getId())))
+                        .forEach(block -> forEachRow(
+                                before, block, edit.matchFilters(block), (row, index) -> mergedRows.add(row)));
             }
         }
     }

@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.apache.arrow.vector.types.Types;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -47,12 +48,20 @@ final class SortKeys {
         return List.of(encodeLong(minimum), encodeLong(maximum));
     }
 
+    /** Returns a function from the index of a non-null value to its key, or null if the type has no keys. */
+    static @Nullable IntFunction<byte[]> createKeyEncoder(ArrowArray array) {
+        if (array.getType() instanceof ArrowType.Utf8) {
+            return row -> truncateKey(array.getBytes(row));
+        }
+        IntToLongFunction reader = createKeyReader(array);
+        return reader == null ? null : row -> encodeLong(reader.applyAsLong(row));
+    }
+
     /** Returns the key of {@code value} in a column of {@code type}, or empty if it has none. */
     static Optional<byte[]> encodeValue(ColumnType type, @Nullable Object value) {
         ArrowType arrowType = type.getArrowType();
         if (value instanceof String text && type.equals(ColumnType.VARCHAR)) {
-            byte[] bytes = text.getBytes(UTF_8);
-            return Optional.of(Arrays.copyOf(bytes, Math.min(bytes.length, MAX_KEY_BYTES)));
+            return Optional.of(truncateKey(text.getBytes(UTF_8)));
         }
         if (value instanceof Number number) {
             return encodeNumber(arrowType, number);
@@ -76,6 +85,10 @@ final class SortKeys {
                     BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9)), scale));
         }
         return Optional.empty();
+    }
+
+    private static byte[] truncateKey(byte[] bytes) {
+        return Arrays.copyOf(bytes, Math.min(bytes.length, MAX_KEY_BYTES));
     }
 
     private static Optional<byte[]> encodeNumber(ArrowType type, Number number) {

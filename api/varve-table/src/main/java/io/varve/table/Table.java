@@ -91,8 +91,21 @@ public final class Table {
     /** Like {@link #newAppender(TableSchema, String)}, with a {@code requestId} that the caller saved. */
     public TableAppender newAppender(
             TableSchema schema, @Nullable String idempotencyKey, @Nullable RequestId requestId) {
-        Job job = database.newJob(idempotencyKey, requestId);
-        return job.runSteps(() -> new TableAppender(job, name, schema));
+        TableTransaction transaction = TableTransaction.begin(database, idempotencyKey, requestId);
+        return new TableAppender(transaction, transaction.newAppend(name, schema));
+    }
+
+    /** Like {@link #newAppender(TableSchema, String)}, for an {@linkplain TableTransaction#newUpsert upsert}. */
+    public TableAppender newUpserter(TableSchema schema, List<String> keyColumns, @Nullable String idempotencyKey) {
+        TableTransaction transaction = TableTransaction.begin(database, idempotencyKey);
+        return new TableAppender(transaction, transaction.newUpsert(name, schema, keyColumns));
+    }
+
+    /** Like {@link #newAppender(TableSchema, String)}, but the commit also deletes the rows that {@code filter} selects. */
+    public TableAppender newReplacer(TableSchema schema, RowFilter filter, @Nullable String idempotencyKey) {
+        TableTransaction transaction = TableTransaction.begin(database, idempotencyKey);
+        transaction.deleteRows(name, filter);
+        return new TableAppender(transaction, transaction.newAppend(name, schema));
     }
 
     /**
@@ -105,7 +118,10 @@ public final class Table {
      */
     public RewriteResult deleteRows(
             TableSchema schema, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher, WriteOptions options) {
-        return new TableRewriter(database, options).deleteRows(name, schema, ranges, matcher);
+        try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
+            transaction.deleteRows(name, new RowFilter("", schema, ranges, matcher));
+            return transaction.commit(options);
+        }
     }
 
     /** Merges up to {@link #MAX_MERGED_BLOCKS} small blocks in one new version, while appends continue. */
@@ -115,7 +131,10 @@ public final class Table {
 
     /** Like {@link #compactBlocks}, for several {@code tables} in one version. The limit applies to their total. */
     public static RewriteResult compactTables(Database database, List<String> tables, WriteOptions options) {
-        return new TableRewriter(database, options).compactTables(tables);
+        try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
+            transaction.compactTables(tables);
+            return transaction.commit(options);
+        }
     }
 
     private CommitResult changeSchema(

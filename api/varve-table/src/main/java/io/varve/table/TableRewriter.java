@@ -1,149 +1,171 @@
 package io.varve.table;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
-import io.varve.client.CommitBuilder;
-import io.varve.client.CommitResult;
 import io.varve.client.Database;
-import io.varve.client.Job;
-import io.varve.client.RejectedException;
-import io.varve.client.Snapshot;
-import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
-/** Replaces blocks. Its commits name the removed blocks and no version, so they conflict with rewrites but never with appends. */
+/**
+ * Finds the blocks that a transaction removes, and copies the rows that it keeps. After a conflict it continues with the
+ * blocks that it has not seen, unless a block that it removes is gone.
+ */
 final class TableRewriter {
-    private static final int MAX_ATTEMPTS = 20;
-
     private static final int MIN_STORED_BYTES = 64 << 10;
+    private static final int PARALLEL_BLOCK_COUNT = 8;
+
+    /** Above this size of the candidate blocks, an upsert first fetches their key columns alone. */
+    private static final long MAX_SPECULATIVE_BYTES = 8 << 20;
+
+    /** The work on one table so far. */
+    private static final class Progress {
+        final byte[] metadata;
+        final Set<Long> seenBlockIds = new HashSet<>();
+        final List<Long> removedBlockIds = new ArrayList<>();
+
+        Progress(byte[] metadata) {
+            this.metadata = metadata;
+        }
+    }
 
     private final Database database;
-    private final Job job;
-    private final WriteOptions options;
-    private long readVersion;
+    private final PendingBlocks blocks;
+    private final Map<TableEdit, Progress> progressByEdit = new HashMap<>();
+    private final Map<TableEdit, RowSelector> selectors = new HashMap<>();
+    private long deletedRowCount;
 
-    /** {@code deletions} returns the rows to omit from a block's replacement, or empty to keep the block. */
-    private record Rewrite(
-            TableSnapshot base, Iterable<BlockInfo> blocks, Function<RowBlock, Optional<BitSet>> deletions) {}
-
-    private record Removal(TableSnapshot base, List<Long> blockIds, long deletedRowCount) {}
-
-    TableRewriter(Database database, WriteOptions options) {
+    TableRewriter(Database database, PendingBlocks blocks) {
         this.database = database;
-        this.job = options.newJob(database);
-        this.options = options;
+        this.blocks = blocks;
     }
 
-    RewriteResult deleteRows(
-            String table, TableSchema schema, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher) {
-        RowSelector selector = new RowSelector(database, ranges, matcher);
-
-        return runJob(List.of("delete", table), snapshot -> {
-            TableSnapshot base = TableSnapshot.open(snapshot, table);
-            base.checkColumns(schema);
-            return List.of(new Rewrite(
-                    base,
-                    selector.selectBlocks(base),
-                    block -> Optional.of(selector.selectRows(block)).filter(rows -> !rows.isEmpty())));
-        });
+    long getDeletedRowCount() {
+        return deletedRowCount;
     }
 
-    RewriteResult compactTables(List<String> tables) {
-        return runJob(Stream.concat(Stream.of("compact"), tables.stream()).toList(), snapshot -> {
-            List<Rewrite> rewrites = new ArrayList<>();
-            int remainingCount = Table.MAX_MERGED_BLOCKS;
-            for (String table : new LinkedHashSet<>(tables)) {
-                TableSnapshot base = TableSnapshot.open(snapshot, table);
-                List<BlockInfo> blocks = selectSmallBlocks(base, remainingCount);
-                if (!blocks.isEmpty() && rewrites.size() < Limits.MAX_TABLES_PER_COMMIT) {
-                    rewrites.add(new Rewrite(base, blocks, block -> Optional.of(new BitSet())));
-                    remainingCount -= blocks.size();
+    List<Long> getRemovedBlockIds(TableEdit edit) {
+        Progress progress = progressByEdit.get(edit);
+        return progress == null ? List.of() : progress.removedBlockIds;
+    }
+
+    /** Applies {@code edits} to their bases. With {@code keepsNewRows}, only rows of the first call's bases are deleted. */
+    void rewriteTables(Collection<TableEdit> edits, boolean keepsNewRows) {
+        Map<TableEdit, List<BlockInfo>> candidates = new LinkedHashMap<>();
+        int mergedBlockCount = 0;
+        int mergedTableCount = 0;
+        for (TableEdit edit : edits) {
+            TableSnapshot base = edit.getBase();
+            if (base != null && edit.isCompacted()) {
+                List<BlockInfo> merged = selectSmallBlocks(
+                        base,
+                        mergedTableCount < Limits.MAX_TABLES_PER_COMMIT
+                                ? Table.MAX_MERGED_BLOCKS - mergedBlockCount
+                                : 0);
+                mergedBlockCount += merged.size();
+                mergedTableCount += merged.isEmpty() ? 0 : 1;
+                candidates.put(edit, merged);
+            } else if (base != null && edit.selectsRows()) {
+                if (keepsNewRows) {
+                    selectors
+                            .computeIfAbsent(edit, key -> new RowSelector(database, edit))
+                            .beginAttempt(base);
                 }
-            }
-            return rewrites;
-        });
-    }
-
-    private RewriteResult runJob(List<String> arguments, Function<Snapshot, List<Rewrite>> planner) {
-        job.runOnce(options.addOffsetsTo(arguments), () -> retryOnConflict(planner));
-        return RewriteResult.fromJob(job, readVersion);
-    }
-
-    private Optional<CommitResult> retryOnConflict(Function<Snapshot, List<Rewrite>> planner) {
-        job.enableConflictRetries();
-        for (int attempt = 1; ; attempt++) {
-            Snapshot snapshot = database.getSnapshot();
-            readVersion = snapshot.getVersion();
-            try (PendingBlocks replacements = new PendingBlocks(job)) {
-                List<Removal> removals = planner.apply(snapshot).stream()
-                        .map(rewrite -> rewriteBlocks(rewrite, replacements))
-                        .filter(removal -> !removal.blockIds().isEmpty())
-                        .toList();
-                return removals.isEmpty() && options.offsets().isEmpty()
-                        ? Optional.empty()
-                        : Optional.of(sendCommit(removals, replacements));
-            } catch (RejectedException e) {
-                if (!Failures.isConflict(e.getCode()) || attempt == MAX_ATTEMPTS) {
-                    throw e;
-                }
+                candidates.put(edit, edit.listCandidates(base));
             }
         }
-    }
-
-    private CommitResult sendCommit(List<Removal> removals, PendingBlocks replacements) {
-        CommitBuilder commit = options.applyTo(replacements.newCommit());
-        for (Removal removal : removals) {
-            String table = removal.base().getName();
-            commit.expectTableMetadata(table, removal.base().getMetadata());
-            removal.blockIds().forEach(blockId -> commit.removeBlock(table, blockId));
+        // A selector counts rows across all blocks, so it must see each of them again.
+        if (keepsNewRows
+                || !candidates.entrySet().stream().allMatch(entry -> canContinue(entry.getKey(), entry.getValue()))) {
+            blocks.discardCopies();
+            progressByEdit.clear();
+            deletedRowCount = 0;
         }
-        job.setResult(RewriteResult.encodeCounts(
-                removals.stream().mapToLong(Removal::deletedRowCount).sum(),
-                removals.stream()
-                        .mapToLong(removal -> removal.blockIds().size())
-                        .sum()));
-        return commit.commit();
+        candidates.forEach(this::rewriteBlocks);
     }
 
-    private static Removal rewriteBlocks(Rewrite rewrite, PendingBlocks replacements) {
-        TableSnapshot base = rewrite.base();
-        List<Long> blockIds = new ArrayList<>();
-        long deletedRowCount = 0;
+    private boolean canContinue(TableEdit edit, List<BlockInfo> candidates) {
+        Progress progress = progressByEdit.get(edit);
+        return progress == null
+                || (Arrays.equals(
+                                progress.metadata,
+                                requireNonNull(edit.getBase()).getMetadata())
+                        && candidates.stream()
+                                .map(BlockInfo::getId)
+                                .collect(Collectors.toSet())
+                                .containsAll(progress.removedBlockIds));
+    }
+
+    private void rewriteBlocks(TableEdit edit, List<BlockInfo> candidates) {
+        TableSnapshot base = requireNonNull(edit.getBase());
+        TableSchema schema = base.getSchema();
+        Progress progress = progressByEdit.computeIfAbsent(edit, key -> new Progress(base.getMetadata()));
+        RowSelector selector = selectors.get(edit);
+        UpsertKeys keys = edit.getKeys();
+        List<BlockInfo> unseen = candidates.stream()
+                .filter(block ->
+                        progress.seenBlockIds.add(block.getId()) && (selector == null || !selector.isNew(block)))
+                .toList();
         try (BufferAllocator allocator = new RootAllocator();
                 BlockWriter writer = new BlockWriter(
-                        base.getSchema(),
-                        base.mapToStoredColumns(base.getSchema()),
-                        block -> replacements.addBlock(base.getName(), block))) {
-            for (RowBlock block : base.readBlocks(rewrite.blocks())) {
-                Optional<BitSet> deletedRows = rewrite.deletions().apply(block);
-                if (deletedRows.isPresent()) {
-                    blockIds.add(block.getInfo().getId());
-                    deletedRowCount +=
-                            deletedRows.get().get(0, block.getRowCount()).cardinality();
-                    try (VectorSchemaRoot rows =
-                            block.readSparseRows(base.getSchema().columns(), allocator)) {
-                        ArrowRows.forEachSlice(
-                                rows,
-                                base.getSchema(),
-                                allocator,
-                                (slice, start) -> writer.writeRowsExcept(
-                                        slice, deletedRows.get().get(start, start + slice.getRowCount())));
+                        schema, base.mapToStoredColumns(schema), block -> blocks.addCopy(base.getName(), block))) {
+            for (RowBlock block : base.readBlocks(excludeByKeys(edit, base, unseen))) {
+                BitSet deleted = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
+                BitSet replaced = keys == null ? new BitSet() : keys.matchRows(block);
+                replaced.andNot(deleted);
+                deleted.or(replaced);
+                if (deleted.isEmpty() && !edit.isCompacted()) {
+                    continue;
+                }
+                progress.removedBlockIds.add(block.getInfo().getId());
+                deletedRowCount += deleted.cardinality();
+                try (VectorSchemaRoot rows = block.readSparseRows(schema.columns(), allocator)) {
+                    if (keys != null) {
+                        keys.checkOmittedColumns(rows, replaced);
                     }
+                    ArrowRows.forEachSlice(
+                            rows,
+                            schema,
+                            allocator,
+                            (slice, start) ->
+                                    writer.writeRowsExcept(slice, deleted.get(start, start + slice.getRowCount())));
                 }
             }
             writer.flushBlocks();
         }
-        return new Removal(base, blockIds, deletedRowCount);
+    }
+
+    private static List<BlockInfo> excludeByKeys(TableEdit edit, TableSnapshot base, List<BlockInfo> candidates) {
+        UpsertKeys keys = edit.getKeys();
+        if (keys == null
+                || !edit.getFilters().isEmpty()
+                || candidates.stream().mapToLong(BlockInfo::getStoredSize).sum() <= MAX_SPECULATIVE_BYTES) {
+            return candidates;
+        }
+        return Streams.stream(Iterables.partition(
+                        base.readBlocks(candidates, keys.getSchema().columns()), PARALLEL_BLOCK_COUNT))
+                .flatMap(group -> group.parallelStream()
+                        .filter(block -> !keys.matchRows(block).isEmpty())
+                        .map(RowBlock::getInfo)
+                        .toList()
+                        .stream())
+                .toList();
     }
 
     private static List<BlockInfo> selectSmallBlocks(TableSnapshot base, int maxCount) {

@@ -83,17 +83,10 @@ public final class TableSnapshot {
     }
 
     Iterable<BlockInfo> listBlocks(List<ColumnRange> ranges) {
+        RowBounds bounds = RowBounds.ofRanges(this, ranges);
         return Iterables.filter(
                 snapshot.listBlocks(getName()),
-                block -> ranges.isEmpty() || mayOverlap(BlockStatistics.ofBlock(getName(), block), ranges));
-    }
-
-    private boolean mayOverlap(BlockStatistics statistics, List<ColumnRange> ranges) {
-        return ranges.stream()
-                .allMatch(range -> schema
-                        .getStoredColumns(getSchema().getColumn(range.column()).name())
-                        .stream()
-                        .allMatch(stored -> statistics.mayOverlap(stored, range)));
+                block -> ranges.isEmpty() || bounds.mayOverlap(BlockStatistics.ofBlock(getName(), block)));
     }
 
     Iterable<RowBlock> readBlocks(Iterable<BlockInfo> blocks) {

@@ -200,7 +200,7 @@ public final class RequestValidator {
         long contentBytes = 0;
         for (TableChange change : changes) {
             validateChange(change);
-            metadataBytes += change.getMetadata().size();
+            metadataBytes += change.getMetadata().size() + change.getInsertion().getSerializedSize();
             checkArgument(tables.add(change.getTable()), "Table '%s' has more than one change", change.getTable());
             for (NewBlock block : change.getAddedBlocksList()) {
                 validateBlock(block, isUploaded);
@@ -232,6 +232,12 @@ public final class RequestValidator {
                         || (change.getAddedBlocksCount() == 0 && !change.hasMetadata() && !change.getTruncate()),
                 "Table '%s' is both dropped and changed",
                 table);
+        checkLimit("insertion size in bytes", change.getInsertion().getSerializedSize(), Limits.MAX_BOUNDS_BYTES);
+        checkLimit("no_insertion size in bytes", change.getNoInsertion().getSerializedSize(), Limits.MAX_BOUNDS_BYTES);
+        checkLimit(
+                "insertion.block_count",
+                change.getInsertion().getBlockCount(),
+                change.getStagedBlockCount() + change.getAddedBlocksCount());
         if (change.getRemovedBlockIdsCount() > 0) {
             checkArgument(
                     !change.getDrop() && !change.getTruncate(),

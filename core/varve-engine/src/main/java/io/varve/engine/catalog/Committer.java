@@ -133,6 +133,7 @@ public final class Committer {
         }
         TableHead.Builder head = exists ? requireNonNull(stored).toBuilder() : TableHead.newBuilder();
         checkMetadata(change, head);
+        Insertions.applyChange(decision, name, database, tableKey, change);
         if (exists && change.getFormatCheck().getRequiresNewTable() && !change.getTruncate()) {
             throw newConflict(
                     FailureCode.METADATA_CONFLICT,
@@ -143,6 +144,7 @@ public final class Committer {
                 .setTable(change.getTable())
                 .setFirstBlockId(nextBlockId)
                 .setAddedBlockCount(change.getStagedBlockCount() + change.getAddedBlocksCount())
+                .setInsertedBlockCount(change.getInsertion().getBlockCount())
                 .addAllRemovedBlockIds(change.getRemovedBlockIdsList())
                 .setCreated(!exists)
                 .setTruncated(change.getTruncate())

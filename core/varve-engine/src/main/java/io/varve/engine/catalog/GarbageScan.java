@@ -44,7 +44,8 @@ final class GarbageScan {
             Family.TAGGED_VERSIONS,
             Family.TABLE_METADATA,
             Family.OFFSETS,
-            Family.OFFSET_HEADS);
+            Family.OFFSET_HEADS,
+            Family.INSERTIONS);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -141,6 +142,7 @@ final class GarbageScan {
                 isOffsetNeeded(
                         Keys.decodeName(key, databaseKey.length),
                         Offsets.HEADS.parseValue(entry.value()).getVersion());
+            case INSERTIONS -> Versions.decodeVersion(key) >= Retention.getHorizon(database);
             case TAGS -> Tags.TAGS.parseValue(entry.value()).getVersion() >= database.getFirstVersion();
             case RESTORES, TAGGED_VERSIONS -> Versions.decodeVersion(key) >= database.getFirstVersion();
             default -> throw new IllegalArgumentException("Family " + entry.family() + " does not expire");

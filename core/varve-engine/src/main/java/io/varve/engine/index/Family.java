@@ -45,6 +45,8 @@ public enum Family {
     OFFSET_HEADS(50, Access.RESIDENT),
     /** Each change of a consumer offset. */
     OFFSETS(51, Access.RANGE),
+    /** The bounds of the new rows of each upsert or replacement. */
+    INSERTIONS(52, Access.RANGE),
     /** The key prefixes to sweep, by due time. */
     SWEEPS(12, Access.RANGE);
 

@@ -91,6 +91,10 @@ public final class RequestDigests {
             if (change.getMetadataRequired()) {
                 stream.putBoolean(true);
             }
+            if (change.hasInsertion() || change.hasNoInsertion()) {
+                stream.putByteArray(change.getInsertion().toByteArray())
+                        .putByteArray(change.getNoInsertion().toByteArray());
+            }
             change.getAddedBlocksList()
                     .forEach(block -> stream.putByteArray(block.getMetadata().toByteArray()));
         }

@@ -32,6 +32,9 @@ public final class Eraser {
             Family.BLOCKS,
             Family.REMOVED_BLOCKS,
             Family.TABLE_DEFINITIONS,
+            Family.OFFSETS,
+            Family.OFFSET_HEADS,
+            Family.INSERTIONS,
             Family.TABLE_METADATA,
             Family.MANIFESTS,
             Family.JOURNALS);

@@ -59,6 +59,7 @@ public final class CatalogRecords {
                 .setTruncated(message.getTruncated())
                 .setDropped(message.getDropped())
                 .setMetadataChanged(message.getMetadataChanged())
+                .setInsertedBlockCount(message.getInsertedBlockCount())
                 .build();
     }
 
@@ -72,6 +73,7 @@ public final class CatalogRecords {
                 .setTruncated(record.getTruncated())
                 .setDropped(record.getDropped())
                 .setMetadataChanged(record.getMetadataChanged())
+                .setInsertedBlockCount(record.getInsertedBlockCount())
                 .build();
     }
 

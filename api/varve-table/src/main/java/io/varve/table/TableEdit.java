@@ -1,0 +1,186 @@
+package io.varve.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Streams;
+import io.varve.client.BlockInfo;
+import io.varve.client.CommitBuilder;
+import io.varve.client.Snapshot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of a transaction on one table, and the version of that table to which they are applied. */
+final class TableEdit {
+    private final String name;
+    private final PendingBlocks blocks;
+    private final List<TableWriter> writers = new ArrayList<>();
+    private final List<RowFilter> filters = new ArrayList<>();
+    private @Nullable UpsertKeys keys;
+    private boolean isCompacted;
+
+    private @Nullable TableSnapshot base;
+    private @Nullable RowBounds newRowBounds;
+    private int newBlockCount;
+
+    TableEdit(String name, PendingBlocks blocks) {
+        this.name = name;
+        this.blocks = blocks;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    /** Returns null if the table is absent, or has not been read. */
+    @Nullable
+    TableSnapshot getBase() {
+        return base;
+    }
+
+    List<RowFilter> getFilters() {
+        return filters;
+    }
+
+    @Nullable
+    UpsertKeys getKeys() {
+        return keys;
+    }
+
+    boolean isCompacted() {
+        return isCompacted;
+    }
+
+    boolean writesRows() {
+        return !writers.isEmpty();
+    }
+
+    boolean selectsRows() {
+        return keys != null || !filters.isEmpty();
+    }
+
+    void addCompaction() {
+        isCompacted = true;
+    }
+
+    void addFilter(RowFilter filter) {
+        checkUnwritten();
+        filters.add(filter);
+    }
+
+    void addWriter(TableWriter writer) {
+        writers.add(writer);
+        keys = keys == null ? writer.getKeys() : keys;
+    }
+
+    /** Deletes and upserts select among committed rows only, so they cannot follow the transaction's own. */
+    void checkUnwritten() {
+        checkState(
+                writers.isEmpty(),
+                "The transaction already writes to table '%s'; its deletes must come first, then at most one upsert, then its appends",
+                name);
+    }
+
+    List<Column> mapToStoredColumns(TableSchema schema) {
+        return base == null ? schema.columns() : base.mapToStoredColumns(schema);
+    }
+
+    void addNewBlock(EncodedBlock block, BlockStatistics statistics) {
+        RowBounds bounds = new RowBounds(statistics.bounds());
+        newRowBounds = newRowBounds == null ? bounds : newRowBounds.extendBy(bounds);
+        newBlockCount++;
+        blocks.addNewBlock(name, block);
+    }
+
+    /** Reads the table from {@code snapshot}. One that existed and was dropped since is not created again. */
+    void readBase(Snapshot snapshot, boolean mayCreate) {
+        TableSnapshot previous = base;
+        if (previous != null && previous.getVersion() == snapshot.getVersion()) {
+            return;
+        }
+        base = previous == null && mayCreate
+                ? TableSnapshot.find(snapshot, name).orElse(null)
+                : TableSnapshot.open(snapshot, name);
+        if (previous != null && base != null) {
+            for (TableSchema schema : listSelectingSchemas()) {
+                if (!base.mapToStoredColumns(schema).equals(previous.mapToStoredColumns(schema))) {
+                    throw new TableException(
+                            "The schema is incompatible: a column by which rows of table '%s' are selected was replaced"
+                                    .formatted(name));
+                }
+            }
+        }
+    }
+
+    /** Throws {@link TableException} unless the base has the columns that the operations read and write. */
+    void checkColumns() {
+        TableSnapshot table = base;
+        if (table != null) {
+            writers.forEach(writer -> writer.checkColumns(table));
+            listSelectingSchemas().forEach(table::checkColumns);
+        }
+    }
+
+    /** Returns the blocks of {@code table} whose bounds allow a row that a filter or a key selects. */
+    List<BlockInfo> listCandidates(TableSnapshot table) {
+        List<RowBounds> selected = filters.stream()
+                .map(filter -> RowBounds.ofRanges(table, filter.ranges()))
+                .toList();
+        return Streams.stream(table.listBlocks(List.of()))
+                .filter(block -> {
+                    BlockStatistics statistics = BlockStatistics.ofBlock(name, block);
+                    return selected.stream().anyMatch(bounds -> bounds.mayOverlap(statistics))
+                            || (keys != null && keys.mayOverlap(statistics));
+                })
+                .toList();
+    }
+
+    /** Returns the indexes of the rows of {@code block} that any filter selects. */
+    BitSet matchFilters(RowBlock block) {
+        BitSet matches = new BitSet();
+        filters.forEach(filter -> matches.or(filter.matcher().apply(block)));
+        return matches.get(0, block.getRowCount());
+    }
+
+    /** Makes {@code commit} depend on the schema of the base. */
+    void expectSchema(CommitBuilder commit) {
+        commit.expectTableMetadata(name, base == null ? new byte[0] : base.getMetadata());
+    }
+
+    /** Gives the table the columns of all writers. */
+    void createTable(CommitBuilder commit) {
+        List<Column> columns = writers.stream()
+                .flatMap(writer -> writer.getSchema().columns().stream())
+                .distinct()
+                .toList();
+        commit.setRequiredTableMetadata(name, new TableSchema(columns).toMetadata());
+    }
+
+    /** Declares the new rows, and makes {@code commit} conflict with any since {@code readVersion} that it would select. */
+    void declareBounds(CommitBuilder commit, long readVersion) {
+        Optional<RowBounds> selected = Stream.concat(
+                        filters.stream()
+                                .map(filter ->
+                                        base == null ? RowBounds.ALL : RowBounds.ofRanges(base, filter.ranges())),
+                        Stream.ofNullable(keys == null ? null : keys.getBounds()))
+                .reduce(RowBounds::extendBy);
+        selected.ifPresent(bounds -> commit.expectNoInsertion(name, readVersion, bounds.toMessages(bounds)));
+        if (newRowBounds != null) {
+            commit.declareInsertion(name, newBlockCount, newRowBounds.toMessages(selected.orElse(RowBounds.ALL)));
+        }
+    }
+
+    void close() {
+        writers.forEach(TableWriter::close);
+    }
+
+    private List<TableSchema> listSelectingSchemas() {
+        return Stream.concat(
+                        filters.stream().map(RowFilter::schema),
+                        Stream.ofNullable(keys).map(UpsertKeys::getSchema))
+                .toList();
+    }
+}

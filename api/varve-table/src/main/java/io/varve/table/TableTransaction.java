@@ -1,0 +1,264 @@
+package io.varve.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.client.AlreadyCommittedException;
+import io.varve.client.CommitBuilder;
+import io.varve.client.CommitResult;
+import io.varve.client.Database;
+import io.varve.client.Job;
+import io.varve.client.RejectedException;
+import io.varve.client.Snapshot;
+import io.varve.client.VersionExpiredException;
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes, upserts and appends rows of several typed tables, in one version. It is one {@link Job}, and has its outcomes.
+ * After a conflict the commit applies the operations to the latest version again, so concurrent transactions take effect
+ * one after the other. Rows that are appended meanwhile may be kept as if they came later.
+ *
+ * <p>For each table, deletes come first, then at most one upsert, then appends. Closing it before the commit discards
+ * everything. Not thread-safe.
+ */
+public final class TableTransaction implements AutoCloseable {
+    private static final int MAX_ATTEMPTS = 100;
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Job job;
+    private final PendingBlocks blocks;
+    private final TableRewriter rewriter;
+    private final Map<String, TableEdit> edits = new LinkedHashMap<>();
+    /** Each returns the arguments of one operation. A key stores their digest forever, so they must not change. */
+    private final List<Supplier<List<String>>> operations = new ArrayList<>();
+
+    /** The commit of a committed job cannot execute, so it reads no table. */
+    private final boolean isCommitted;
+
+    private @Nullable Snapshot snapshot;
+    private boolean isOpen = true;
+
+    TableTransaction(Job job) {
+        this.job = job;
+        isCommitted = job.beginRun().isPresent();
+        blocks = new PendingBlocks(job);
+        rewriter = new TableRewriter(job.getDatabase(), blocks);
+    }
+
+    /** With an {@code idempotencyKey}, a later transaction with the same operations returns the first one's result. */
+    public static TableTransaction begin(Database database, @Nullable String idempotencyKey) {
+        return begin(database, idempotencyKey, null);
+    }
+
+    /** Like {@link #begin(Database, String)}, with a {@code requestId} that the caller saved. */
+    public static TableTransaction begin(
+            Database database, @Nullable String idempotencyKey, @Nullable RequestId requestId) {
+        return new TableTransaction(database.newJob(idempotencyKey, requestId));
+    }
+
+    /** Deletes the rows that {@code filter} selects. A following append thus replaces them. */
+    public void deleteRows(String table, RowFilter filter) {
+        runStep(() -> {
+            getEdit(table).addFilter(filter);
+            return operations.add(() -> filter.identity().isEmpty()
+                    ? List.of("delete", table)
+                    : List.of("delete", table, filter.identity()));
+        });
+    }
+
+    /** Starts an append of rows that have {@code schema}: any of the table's columns. It creates an absent table. */
+    public TableWriter newAppend(String table, TableSchema schema) {
+        return addWriter(table, schema, null);
+    }
+
+    /**
+     * Like {@link #newAppend}, but each row replaces all rows with equal values in {@code keyColumns}. A key that is
+     * repeated or has a null fails the transaction, as does a replaced row with a value in a column that {@code schema} lacks.
+     */
+    public TableWriter newUpsert(String table, TableSchema schema, List<String> keyColumns) {
+        return addWriter(table, schema, keyColumns);
+    }
+
+    /**
+     * Commits all operations. It makes no version if they are only deletes that select nothing. It also throws what {@link
+     * CommitBuilder#commit} does.
+     *
+     * @param options its key and request id, if any, must be those that {@link #begin} got
+     * @throws TableException if a table lacks a column that an operation needs, or has another type for it
+     */
+    public RewriteResult commit(WriteOptions options) {
+        return runStep(options.newJob(job.getDatabase()), () -> {
+            List<String> arguments = operations.stream()
+                    .flatMap(operation -> operation.get().stream())
+                    .toList();
+            job.runOnce(
+                    options.addOffsetsTo(arguments),
+                    () -> isCommitted ? compareWithCommit(options) : retryOnConflict(options));
+            return RewriteResult.fromJob(job, snapshot == null ? 0 : snapshot.getVersion());
+        });
+    }
+
+    @Override
+    public void close() {
+        isOpen = false;
+        blocks.close();
+        edits.values().forEach(TableEdit::close);
+    }
+
+    /** Merges the small blocks of {@code tables}, which must have no other operation. */
+    void compactTables(List<String> tables) {
+        tables.forEach(table -> getEdit(table).addCompaction());
+        operations.add(() -> List.of("compact"));
+        operations.add(() -> tables);
+    }
+
+    Job getJob() {
+        return job;
+    }
+
+    /** Runs {@code step}. After a failure the transaction can only be closed. */
+    <T> T runStep(Supplier<T> step) {
+        T result = runStep(job, step);
+        isOpen = true;
+        return result;
+    }
+
+    private <T> T runStep(Job sameJob, Supplier<T> step) {
+        checkState(isOpen, "The write to the tables %s has committed, failed or been closed", edits.keySet());
+        isOpen = false;
+        return sameJob.runSteps(step::get);
+    }
+
+    private TableEdit getEdit(String table) {
+        return edits.computeIfAbsent(table, name -> new TableEdit(name, blocks));
+    }
+
+    private Snapshot getSnapshot() {
+        if (snapshot == null) {
+            snapshot = job.getDatabase().getSnapshot();
+        }
+        return snapshot;
+    }
+
+    private TableWriter addWriter(String table, TableSchema schema, @Nullable List<String> keyColumns) {
+        return runStep(() -> {
+            TableEdit edit = getEdit(table);
+            if (keyColumns != null) {
+                edit.checkUnwritten();
+            }
+            if (!isCommitted) {
+                retrySteps(
+                        () -> {
+                            edit.readBase(getSnapshot(), /* mayCreate= */ true);
+                            return edit;
+                        },
+                        /* retriesExpiry= */ true);
+            }
+            TableWriter writer = new TableWriter(this, edit, schema, keyColumns);
+            edit.addWriter(writer);
+            operations.add(writer::flushBlocks);
+            return writer;
+        });
+    }
+
+    /** Only the leader can compare a job that was committed without arguments, as in store format 1. */
+    private CommitResult compareWithCommit(WriteOptions options) {
+        job.enableConflictRetries();
+        try {
+            return buildCommit(options, /* createsTables= */ true).commit();
+        } catch (AlreadyCommittedException e) {
+            // Its digest also records whether it created the table.
+            return buildCommit(options, /* createsTables= */ false).commit();
+        }
+    }
+
+    private Optional<CommitResult> retryOnConflict(WriteOptions options) {
+        job.enableConflictRetries();
+        boolean writesRows = edits.values().stream().anyMatch(TableEdit::writesRows);
+        boolean selectsRows = edits.values().stream().anyMatch(TableEdit::selectsRows);
+        boolean isDelete = selectsRows && !writesRows;
+        if (selectsRows && blocks.isStaged()) {
+            // After a long upload, an attempt on the first snapshot would probably be wasted.
+            snapshot = null;
+        }
+        return retrySteps(
+                () -> {
+                    for (TableEdit edit : edits.values()) {
+                        edit.readBase(getSnapshot(), edit.writesRows());
+                        edit.checkColumns();
+                    }
+                    rewriter.rewriteTables(edits.values(), isDelete);
+                    long removedBlockCount = edits.values().stream()
+                            .mapToLong(edit -> rewriter.getRemovedBlockIds(edit).size())
+                            .sum();
+                    if (!writesRows
+                            && removedBlockCount == 0
+                            && options.offsets().isEmpty()) {
+                        return Optional.empty();
+                    }
+                    CommitBuilder commit = buildCommit(options, /* createsTables= */ true);
+                    if (writesRows && selectsRows) {
+                        edits.values()
+                                .forEach(edit ->
+                                        edit.declareBounds(commit, getSnapshot().getVersion()));
+                    }
+                    job.setResult(
+                            removedBlockCount == 0
+                                    ? List.of()
+                                    : RewriteResult.encodeCounts(rewriter.getDeletedRowCount(), removedBlockCount));
+                    return Optional.of(commit.commit());
+                },
+                !isDelete);
+    }
+
+    /** Runs {@code steps} again on a new snapshot after a conflict or, with {@code retriesExpiry}, after its expiry. */
+    private <T> T retrySteps(Supplier<T> steps, boolean retriesExpiry) {
+        for (int attempt = 1; ; attempt++) {
+            long startNanos = System.nanoTime();
+            try {
+                return steps.get();
+            } catch (RejectedException e) {
+                if (!(Failures.isConflict(e.getCode()) || (retriesExpiry && e instanceof VersionExpiredException))
+                        || attempt == MAX_ATTEMPTS) {
+                    throw e;
+                }
+            }
+            snapshot = null;
+            // Of the writers that start an attempt on one block together, only one can succeed.
+            long maxDelayNanos =
+                    Math.min(MAX_BACKOFF_NANOS, (System.nanoTime() - startNanos) * Math.min(attempt - 1, 8));
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(maxDelayNanos + 1));
+        }
+    }
+
+    private CommitBuilder buildCommit(WriteOptions options, boolean createsTables) {
+        CommitBuilder commit = options.applyTo(blocks.newCommit());
+        List<String> createdTables = new ArrayList<>();
+        for (TableEdit edit : edits.values()) {
+            List<Long> removedBlockIds = rewriter.getRemovedBlockIds(edit);
+            if (edit.writesRows() || !removedBlockIds.isEmpty()) {
+                edit.expectSchema(commit);
+            }
+            removedBlockIds.forEach(blockId -> commit.removeBlock(edit.getName(), blockId));
+            if (createsTables && edit.writesRows() && edit.getBase() == null) {
+                edit.createTable(commit);
+                createdTables.add(edit.getName());
+            }
+        }
+        // Empty metadata does not prove that a table is absent, because a table of raw blocks has it too.
+        return createdTables.isEmpty()
+                ? commit
+                : commit.expectTablesUnchanged(
+                        snapshot == null ? 0 : snapshot.getVersion(), createdTables.toArray(String[]::new));
+    }
+}

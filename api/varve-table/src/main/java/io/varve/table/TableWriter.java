@@ -1,0 +1,90 @@
+package io.varve.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the new rows of one append or upsert in a {@link TableTransaction}, which commits and closes it. */
+public final class TableWriter {
+    private final TableTransaction transaction;
+    private final TableEdit edit;
+    private final TableSchema schema;
+    private final List<Column> storedColumns;
+    private final @Nullable UpsertKeys keys;
+    private final BlockWriter writer;
+    // A key stores the digest of these forever, so their text must not change between releases.
+    private final List<String> arguments = new ArrayList<>();
+    private long rowCount;
+
+    /** {@code keyColumns} is null for an append. */
+    TableWriter(TableTransaction transaction, TableEdit edit, TableSchema schema, @Nullable List<String> keyColumns) {
+        this.transaction = transaction;
+        this.edit = edit;
+        this.schema = schema;
+        storedColumns = edit.mapToStoredColumns(schema);
+        keys = keyColumns == null ? null : new UpsertKeys(schema, storedColumns, keyColumns);
+        arguments.add(keys == null ? "append" : "upsert " + keys.getNames());
+        arguments.add(edit.getName());
+        schema.columns()
+                .forEach(column ->
+                        arguments.add(column.name() + "=" + column.type().toSql()));
+        writer = new BlockWriter(schema, storedColumns, this::addBlock);
+    }
+
+    /** Copies {@code rows}, which must have the names, types and column order of the writer's schema. */
+    public void writeRows(VectorSchemaRoot rows) {
+        copyRows(rows, false);
+    }
+
+    /** Like {@link #writeRows}, but copies later and in parallel. The caller may close {@code rows}, and must not change them. */
+    public void writeImmutableRows(VectorSchemaRoot rows) {
+        copyRows(rows, true);
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    @Nullable
+    UpsertKeys getKeys() {
+        return keys;
+    }
+
+    /** Returns the operation, the table, the columns and, for a repeatable job, the hash of each block's rows. */
+    List<String> flushBlocks() {
+        writer.flushBlocks();
+        return arguments;
+    }
+
+    /** Throws {@link TableException} unless {@code base} reads the written blocks. */
+    void checkColumns(TableSnapshot base) {
+        base.checkStoredColumns(schema, storedColumns);
+    }
+
+    void close() {
+        writer.close();
+    }
+
+    private void copyRows(VectorSchemaRoot rows, boolean isImmutable) {
+        rowCount += transaction.runStep(() -> {
+            writer.writeRows(rows, isImmutable);
+            return rows.getRowCount();
+        });
+    }
+
+    private void addBlock(EncodedBlock block) {
+        BlockStatistics statistics = BlockStatistics.parseMetadata(block.metadata);
+        if (keys != null) {
+            keys.addKeys(block, statistics);
+        }
+        if (transaction.getJob().isRepeatable()) {
+            arguments.add(block.hashRows());
+        }
+        edit.addNewBlock(block, statistics);
+    }
+}

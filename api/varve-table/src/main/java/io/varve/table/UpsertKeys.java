@@ -1,0 +1,193 @@
+package io.varve.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of an upsert's rows, which select the existing rows to replace. */
+final class UpsertKeys {
+    /** Up to this many keys also exclude the blocks that lie between two of them. */
+    private static final int MAX_SORTED_KEY_COUNT = 20_000;
+
+    // A random seed prevents keys that are made to collide.
+    private final Hasher128 hasher =
+            Hashing.xxh3_128(ThreadLocalRandom.current().nextLong());
+    private final KeyHashSet hashes = new KeyHashSet();
+    private final Map<String, NavigableSet<byte[]>> sortKeys = new HashMap<>();
+    private final TableSchema rowSchema;
+    private final TableSchema keySchema;
+    private final List<String> storedNames;
+    /** Omits the columns whose blocks may have the bounds of SQL text. */
+    private final List<String> orderedNames;
+
+    private @Nullable RowBounds bounds;
+
+    /** New blocks hold each column of {@code rowSchema} as the corresponding one of {@code storedColumns}. */
+    UpsertKeys(TableSchema rowSchema, List<Column> storedColumns, List<String> keyNames) {
+        checkArgument(!keyNames.isEmpty(), "An upsert needs at least one key column");
+        this.rowSchema = rowSchema;
+        keySchema = new TableSchema(keyNames.stream()
+                .map(name -> findKeyColumn(rowSchema, name))
+                .distinct()
+                .toList());
+        storedNames = keySchema.columns().stream()
+                .map(column ->
+                        storedColumns.get(rowSchema.columns().indexOf(column)).name())
+                .toList();
+        orderedNames = storedColumns.stream()
+                .filter(column -> !column.type().allowsTextBlocks())
+                .map(Column::name)
+                .filter(storedNames::contains)
+                .toList();
+    }
+
+    TableSchema getSchema() {
+        return keySchema;
+    }
+
+    List<String> getNames() {
+        return keySchema.columns().stream().map(Column::name).toList();
+    }
+
+    /** Returns null if there is no key. */
+    @Nullable
+    RowBounds getBounds() {
+        return bounds;
+    }
+
+    /** Adds the keys of {@code block}, or throws {@link TableException} for one that is null or repeated. */
+    void addKeys(EncodedBlock block, BlockStatistics statistics) {
+        Map<String, ArrowArray> columns =
+                ArrowBlock.parseContent(block.content, block.content.length).getColumns();
+        List<ArrowArray> arrays = storedNames.stream()
+                .map(name -> requireNonNull(columns.get(name)))
+                .toList();
+        IntFunction<@Nullable HashValue128> keys = createKeyHasher(arrays);
+        for (int row = 0; row < statistics.rowCount(); row++) {
+            HashValue128 hash = keys.apply(row);
+            if (hash == null || !hashes.add(hash)) {
+                throw new TableException("Row %d of the upsert %s in the key %s; each row needs a key of its own"
+                        .formatted(
+                                hashes.size() + 1, hash == null ? "has a null" : "equals an earlier row", getNames()));
+            }
+        }
+        RowBounds added = new RowBounds(Maps.filterKeys(statistics.bounds(), orderedNames::contains));
+        bounds = bounds == null ? added : bounds.extendBy(added);
+        if (hashes.size() > MAX_SORTED_KEY_COUNT) {
+            sortKeys.clear();
+        } else {
+            arrays.stream()
+                    .filter(array -> orderedNames.contains(array.field().getName()))
+                    .forEach(this::addSortKeys);
+        }
+    }
+
+    /** Returns false only if {@code block} has none of the keys. */
+    boolean mayOverlap(BlockStatistics block) {
+        return bounds != null
+                && bounds.mayOverlap(block)
+                && sortKeys.entrySet().stream().allMatch(column -> {
+                    List<byte[]> range = block.bounds().get(column.getKey());
+                    if (range == null) {
+                        return true;
+                    }
+                    byte[] next = column.getValue().ceiling(range.get(0));
+                    return next != null && RowBounds.KEY_ORDER.compare(next, range.get(1)) <= 0;
+                });
+    }
+
+    /** Returns the indexes of the rows of {@code block} that have one of the keys. Thread-safe. */
+    BitSet matchRows(RowBlock block) {
+        try (BufferAllocator allocator = new RootAllocator();
+                VectorSchemaRoot rows = block.readRows(keySchema.columns(), allocator)) {
+            IntFunction<@Nullable HashValue128> keys = createKeyHasher(
+                    rows.getFieldVectors().stream().map(ArrowArray::ofVector).toList());
+            BitSet matches = new BitSet();
+            for (int row = 0; row < block.getRowCount(); row++) {
+                HashValue128 hash = keys.apply(row);
+                if (hash != null && hashes.contains(hash)) {
+                    matches.set(row);
+                }
+            }
+            return matches;
+        }
+    }
+
+    /** Throws {@link TableException} if replacing the {@code matches} among {@code rows} would lose a value. */
+    void checkOmittedColumns(VectorSchemaRoot rows, BitSet matches) {
+        for (FieldVector vector : rows.getFieldVectors()) {
+            if (rows.getFieldVectors().size() > rowSchema.columns().size()
+                    && rowSchema.findColumn(vector.getName()).isEmpty()
+                    && !matches.stream().allMatch(vector::isNull)) {
+                throw new TableException(
+                        "The upsert lacks column '%s', in which a row that it replaces has a value; an upsert replaces whole rows"
+                                .formatted(vector.getName()));
+            }
+        }
+    }
+
+    private void addSortKeys(ArrowArray array) {
+        IntFunction<byte[]> encoder = SortKeys.createKeyEncoder(array);
+        for (int row = 0; encoder != null && row < array.length(); row++) {
+            sortKeys.computeIfAbsent(array.field().getName(), name -> new TreeSet<>(RowBounds.KEY_ORDER))
+                    .add(encoder.apply(row));
+        }
+    }
+
+    /** The function returns null for a row with a null in its key. */
+    private IntFunction<@Nullable HashValue128> createKeyHasher(List<ArrowArray> arrays) {
+        // As in SQL, the two zeros of a float are equal, and so are all NaNs.
+        List<IntFunction<byte[]>> readers = arrays.stream()
+                .<IntFunction<byte[]>>map(array -> array.getType() instanceof ArrowType.FloatingPoint
+                        ? requireNonNull(SortKeys.createKeyEncoder(array))
+                        : array::getBytes)
+                .toList();
+        return row -> hashKey(arrays, readers, row);
+    }
+
+    private @Nullable HashValue128 hashKey(List<ArrowArray> arrays, List<IntFunction<byte[]>> readers, int row) {
+        byte[] key = {};
+        for (int index = 0; index < arrays.size(); index++) {
+            if (arrays.get(index).isNull(row)) {
+                return null;
+            }
+            byte[] value = readers.get(index).apply(row);
+            key = index == 0 ? value : Bytes.concat(key, value, Ints.toByteArray(value.length));
+        }
+        return hasher.hashBytesTo128Bits(key);
+    }
+
+    private static Column findKeyColumn(TableSchema schema, String name) {
+        Column column = schema.findColumn(name)
+                .orElseThrow(() -> new IllegalArgumentException("Key column '%s' is not one of the upsert's columns %s"
+                        .formatted(
+                                name,
+                                schema.columns().stream().map(Column::name).toList())));
+        checkArgument(
+                !column.type().isNested() && !column.type().equals(ColumnType.NULL),
+                "Key column '%s' has the type %s; expected a scalar type",
+                name,
+                column.type());
+        return column;
+    }
+}

@@ -1,0 +1,88 @@
+package io.varve.engine.catalog;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.InsertionEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.ColumnBounds;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NoInsertion;
+import io.varve.protocol.v1.TableChange;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Detects the conflict that no removed block reveals: two commits that each insert rows that the other would replace. */
+final class Insertions {
+    private static final StateFamily<InsertionEntry> INSERTIONS =
+            new StateFamily<>(Family.INSERTIONS, InsertionEntry.parser());
+    private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+
+    /** Bounds the work of one check. Beyond it the commit conflicts, and its next attempt names a later version. */
+    private static final int MAX_SCANNED_BYTES = 512 << 10;
+
+    private Insertions() {}
+
+    /** Checks the {@code no_insertion} of {@code change}, and records its {@code insertion} with the next version. */
+    static void applyChange(
+            Decision decision, String name, DatabaseEntry database, byte[] tableKey, TableChange change) {
+        if (change.hasNoInsertion() && mayConflict(decision.getView(), database, tableKey, change.getNoInsertion())) {
+            throw Databases.newConflict(
+                    FailureCode.VERSION_CONFLICT,
+                    name,
+                    database,
+                    "table '" + change.getTable() + "' may have received rows within the commit's bounds after version "
+                            + change.getNoInsertion().getSinceVersion());
+        }
+        if (change.hasInsertion()) {
+            InsertionEntry.Builder entry = InsertionEntry.newBuilder();
+            for (ColumnBounds bounds : change.getInsertion().getBoundsList()) {
+                entry.addBoundsBuilder()
+                        .setColumn(bounds.getColumn())
+                        .setLower(bounds.getLower())
+                        .setUpper(bounds.getUpper());
+            }
+            INSERTIONS.put(
+                    decision.getBatch(),
+                    VersionedEntries.encodeKey(tableKey, database.getVersion() + 1),
+                    entry.build());
+        }
+    }
+
+    private static boolean mayConflict(IndexView view, DatabaseEntry database, byte[] tableKey, NoInsertion condition) {
+        long sinceVersion = condition.getSinceVersion();
+        // The entry of an expired version may be gone.
+        if (sinceVersion < Math.max(database.getRestoreVersion(), database.getFirstVersion())
+                || sinceVersion < Retention.getHorizon(database) - 1
+                || sinceVersion > database.getVersion()) {
+            return true;
+        }
+        Map<String, ColumnBounds> selected = new HashMap<>();
+        condition.getBoundsList().forEach(bounds -> selected.put(bounds.getColumn(), bounds));
+        Cursor cursor = view.scan(
+                Family.INSERTIONS,
+                VersionedEntries.encodeKey(tableKey, database.getVersion() + 1),
+                VersionedEntries.encodeKey(tableKey, sinceVersion));
+        int byteCount = 0;
+        while (cursor.next()) {
+            byteCount += cursor.getKey().length + cursor.getValue().size();
+            if (byteCount > MAX_SCANNED_BYTES || overlaps(INSERTIONS.parseValue(cursor.getValue()), selected)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean overlaps(InsertionEntry entry, Map<String, ColumnBounds> selected) {
+        return entry.getBoundsList().stream().allMatch(inserted -> {
+            ColumnBounds bounds = selected.get(inserted.getColumn());
+            return bounds == null
+                    || (ORDER.compare(bounds.getLower(), inserted.getUpper()) <= 0
+                            && ORDER.compare(bounds.getUpper(), inserted.getLower()) >= 0);
+        });
+    }
+}

@@ -1,0 +1,170 @@
+package io.varve.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.client.AlreadyCommittedException;
+import io.varve.client.Database;
+import io.varve.client.OffsetConflictException;
+import io.varve.protocol.v1.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class TableTransactionTest extends TransactionTestBase {
+    @Test
+    void changesSeveralTablesInOneVersionOnce() {
+        appendRows(database, listRows(0, 4, 0));
+
+        RewriteResult first = commitMixedTransaction("job", 2, 0);
+
+        assertThat(first).isEqualTo(new RewriteResult(2, 3, 1, 3, false, false));
+        assertThat(readRows()).containsExactlyInAnyOrder(new Row(2, 0), new Row(3, 1), new Row(4, 1));
+        assertThat(database.getSnapshot().getOffset("source")).isEqualTo(10);
+        assertThat(commitMixedTransaction("job", 2, 0)).isEqualTo(new RewriteResult(2, 3, 1, 3, true, false));
+        assertThatThrownBy(() -> commitMixedTransaction("job", 3, 0)).isInstanceOf(AlreadyCommittedException.class);
+        assertThatThrownBy(() -> commitMixedTransaction("job", 2, 10)).isInstanceOf(AlreadyCommittedException.class);
+        assertThatThrownBy(() -> commitMixedTransaction("other", 2, 0)).isInstanceOf(OffsetConflictException.class);
+        assertThat(readRows(database.getSnapshot(), "log")).containsExactly(new Row(9, 9));
+    }
+
+    @Test
+    void concurrentInsertsOfOneKeyLeaveOneRow() {
+        // The first race is for the creation of the table. In the second, a compaction hides the inserted block.
+        beforeCommits.add(() -> upsertRows(database, listRows(0, 1, 1)));
+        beforeCommits.add(() -> {
+            upsertRows(database, listRows(5, 6, 1));
+            new Table(database, "t").compactBlocks(WriteOptions.DEFAULT);
+        });
+
+        assertThat(upsertRows(observedDatabase, listRows(5, 6, 2)).deletedRowCount())
+                .isOne();
+
+        assertThat(readRows()).containsExactlyInAnyOrder(new Row(0, 1), new Row(5, 2));
+    }
+
+    @Test
+    void upsertReplacesRowThatRestoreBroughtBack() {
+        appendRows(database, listRows(5, 6, 1));
+        deleteIds(database, 5, 6);
+        beforeCommits.add(() -> database.newRestore(1).commit());
+
+        upsertRows(observedDatabase, listRows(5, 6, 2));
+
+        assertThat(readRows()).containsExactly(new Row(5, 2));
+    }
+
+    @Test
+    void disjointWorkCausesNoConflictAndNoRead() {
+        for (long start = 0; start < 50; start += 10) {
+            appendRows(database, listRows(start, start + 10, 0));
+        }
+        beforeCommits.add(() -> {
+            upsertRows(database, listRows(45, 55, 1));
+            deleteIds(database, 30, 35);
+            appendRows(database, List.of(new Row(-1, 1), new Row(100, 1)));
+        });
+
+        RewriteResult result = upsertRows(observedDatabase, List.of(new Row(3, 2), new Row(23, 2)));
+
+        assertThat(result.removedBlockCount()).isEqualTo(2);
+        assertThat(observedRequests.stream()
+                        .filter(Request::hasCommit)
+                        .map(Request::getCommit)
+                        .distinct())
+                .hasSize(1);
+        assertThat(observedRequests.stream()
+                        .filter(Request::hasReadBlock)
+                        .map(request -> request.getReadBlock().getBlockId()))
+                .containsOnly(1L, 3L);
+    }
+
+    @Test
+    void restartedDeleteKeepsRowsUpsertedMeanwhile() {
+        for (boolean compacts : List.of(false, true)) {
+            upsertRows(database, listRows(0, 4, 0));
+            beforeCommits.add(() -> {
+                upsertRows(database, List.of(new Row(1, 0), new Row(2, 1)));
+                if (compacts) {
+                    new Table(database, "t").compactBlocks(WriteOptions.DEFAULT);
+                }
+            });
+
+            deleteIds(observedDatabase, 0, 4);
+
+            assertThat(readRows()).containsExactlyInAnyOrder(new Row(1, 0), new Row(2, 1));
+        }
+    }
+
+    @Test
+    void stagedUpsertContinuesOrRollsBackAfterConflicts() {
+        appendRows(database, listRows(0, 100, 0));
+        beforeCommits.add(() -> upsertRows(database, List.of(new Row(-1, 1), new Row(200, 1))));
+        beforeCommits.add(() -> deleteIds(database, 0, 10));
+        beforeCommits.add(() -> deleteIds(database, 10, 20));
+
+        assertThat(upsertRows(observedDatabase, listRows(50, 300_000, 2)).deletedRowCount())
+                .isEqualTo(51);
+
+        assertThat(readRows().stream().collect(Collectors.groupingBy(Row::value, Collectors.counting())))
+                .isEqualTo(Map.of(0L, 30L, 1L, 1L, 2L, 299_950L));
+        assertThat(observedRequests.stream()
+                        .filter(Request::hasBeginTransaction)
+                        .map(Request::getRequestId)
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void refusesUpsertThatWouldLoseValues() {
+        appendRows(database, listRows(0, 2, 7));
+
+        assertThatThrownBy(() -> upsertRows(database, List.of(new Row(1, 1), new Row(2, 1), new Row(1, 2))))
+                .isInstanceOf(TableException.class)
+                .hasMessageContaining("Row 3");
+        try (TableTransaction transaction = TableTransaction.begin(database, null)) {
+            writeRows(transaction.newUpsert("t", TableSchema.of(SCHEMA.getColumn("id")), KEY), listRows(1, 2, 0));
+            assertThatThrownBy(() -> transaction.commit(WriteOptions.DEFAULT))
+                    .hasMessageContaining("lacks column 'value'");
+        }
+        assertThat(readRows()).isEqualTo(listRows(0, 2, 7));
+    }
+
+    @Test
+    void refusesDeleteAfterOwnRows() {
+        try (TableTransaction transaction = TableTransaction.begin(database, null)) {
+            transaction.newAppend("t", SCHEMA);
+            assertThatThrownBy(() -> transaction.deleteRows("t", selectIds(0, 1)))
+                    .hasMessageContaining("deletes must come first");
+        }
+    }
+
+    @Test
+    void refusesUpsertWhoseKeyColumnWasSwapped() {
+        appendRows(database, List.of(new Row(1, 2), new Row(2, 1)));
+        Table table = new Table(database, "t");
+        beforeCommits.add(() -> {
+            table.renameColumn("id", "old", WriteOptions.DEFAULT);
+            table.renameColumn("value", "id", WriteOptions.DEFAULT);
+            table.renameColumn("old", "value", WriteOptions.DEFAULT);
+        });
+
+        assertThatThrownBy(() -> upsertRows(observedDatabase, listRows(1, 2, 9)))
+                .hasMessageContaining("was replaced");
+    }
+
+    private RewriteResult commitMixedTransaction(String key, long deletedEnd, long offset) {
+        try (TableTransaction transaction = TableTransaction.begin(database, key)) {
+            transaction.deleteRows("t", selectIds(0, deletedEnd));
+            writeRows(transaction.newUpsert("t", SCHEMA, KEY), listRows(3, 5, 1));
+            writeRows(transaction.newAppend("log", SCHEMA), listRows(9, 10, 9));
+            return transaction.commit(WriteOptions.DEFAULT.withOffset("source", offset, offset + 10));
+        }
+    }
+
+    private static void deleteIds(Database target, long start, long end) {
+        RowFilter filter = selectIds(start, end);
+        new Table(target, "t").deleteRows(SCHEMA, filter.ranges(), filter.matcher(), WriteOptions.DEFAULT);
+    }
+}
