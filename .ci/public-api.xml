@@ -45,6 +45,7 @@
               <include>io.varve.client</include>
               <include>io.varve.table</include>
               <include>io.varve.sql</include>
+              <include>io.varve.sql.file</include>
               <include>io.varve.storage</include>
               <include>io.varve.storage.conformance</include>
               <include>io.varve.storage.filesystem</include>

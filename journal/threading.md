@@ -39,4 +39,17 @@ each `VarveClient`. Bulk transfers keep up to four threads.
 | Letting every thread poll at 500 µs intervals | Not built. Threads woke only 1,500 to 3,000 times a second each, so it would add delay and save few wake-ups |
 | One Netty group for RPC, shards and S3 | Not built. It needs unshaded Netty in the client library, and probes would queue behind shards |
 
+A second attempt, with one log on the node, 10,000 commits/s and four connections. A profile gave the server's network threads
+40% of the node's CPU time, of which only 12 points were Varve's own work. Four runs each, rotated over five noisy 8-core machines:
+
+| Option | Node cores | p50 ms | p99 ms |
+|---|---|---|---|
+| Unchanged | 1.65 to 1.89 | 49.5 to 53.0 | 79 to 83 |
+| The client writes at most every millisecond from 32 unanswered calls on | 1.48 to 1.71 | 50.6 to 53.4 | 78 to 83 |
+| Two server network threads | 1.22 to 1.79 | 48.2 to 51.3 | 77 to 82 |
+| Both | 1.53 to 1.67 | 51.6 to 53.1 | 81 to 84 |
+| Native epoll | 1.46 to 1.91 | 48.6 to 52.4 | 76 to 84 |
+
+Coalescing saves about a tenth of the CPU time and adds 1 to 2 ms, and latency is the main number, so none was adopted.
+
 The wrong guess was that wake-ups caused the collapse of `fleet`. The compiler did: see [jvm-options.md](jvm-options.md).

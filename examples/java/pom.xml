@@ -21,5 +21,16 @@
       <groupId>io.varve</groupId>
       <artifactId>varve-server</artifactId>
     </dependency>
+    <!-- For import, export and SQL. The second artifact has DuckDB's native libraries. -->
+    <dependency>
+      <groupId>io.varve</groupId>
+      <artifactId>varve-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <version>${duckdb.version}</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

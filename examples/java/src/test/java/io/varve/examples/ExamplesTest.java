@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import io.varve.client.VarveClient;
+import io.varve.server.EmbeddedVarve;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.storage.ObjectStore;
@@ -11,6 +12,7 @@ import io.varve.storage.ObjectStores;
 import io.varve.storage.conformance.ConformanceKit;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +55,20 @@ class ExamplesTest {
                     .startsWith("job 0: version 1, replayed");
             assertThat(restarted.waitFor()).isZero();
             assertThat(client.getDatabase("jobs").getSnapshot().getVersion()).isEqualTo(JOB_COUNT);
+        }
+    }
+
+    @Test
+    void repeatedImportAddsItsRowsOnce() throws IOException {
+        Path file = Files.writeString(directory.resolve("visits.csv"), "city,visits\nOslo,3\nLima,5\n");
+        try (EmbeddedVarve varve = EmbeddedVarve.open(Files.createDirectory(directory.resolve("store")))) {
+            VarveClient client = varve.getClient();
+            client.createDatabase("acme");
+            for (int run = 0; run < 2; run++) {
+                assertThat(ImportAndQuery.importAndQuery(client.getDatabase("acme"), "visits", file, "FROM visits"))
+                        .containsExactly("[Oslo, 3]", "[Lima, 5]");
+            }
+            assertThat(client.getDatabase("acme").getSnapshot().getVersion()).isEqualTo(1);
         }
     }
 

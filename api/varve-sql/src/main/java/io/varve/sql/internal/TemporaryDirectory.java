@@ -12,8 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A private directory that is deleted when it is closed or the process exits. If the process is killed, the operating system
@@ -23,7 +23,12 @@ public final class TemporaryDirectory implements AutoCloseable {
     private static final String LOCK_FILE_NAME = "varve.lock";
 
     /** These are never probed: closing any channel of a file releases this process's lock on it. */
-    private static final Set<Path> OWN_PATHS = new HashSet<>();
+    private static final Map<Path, TemporaryDirectory> OPEN_DIRECTORIES = new ConcurrentHashMap<>();
+
+    static {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> OPEN_DIRECTORIES.values().forEach(TemporaryDirectory::close)));
+    }
 
     private final Path path;
     private final FileChannel lockFile;
@@ -43,8 +48,7 @@ public final class TemporaryDirectory implements AutoCloseable {
     public static synchronized TemporaryDirectory create(Path parent, String prefix) throws IOException {
         Path realParent = parent.toRealPath();
         TemporaryDirectory directory = new TemporaryDirectory(Files.createTempDirectory(realParent, prefix));
-        OWN_PATHS.add(directory.path);
-        Runtime.getRuntime().addShutdownHook(new Thread(directory::close));
+        OPEN_DIRECTORIES.put(directory.path, directory);
         try (DirectoryStream<Path> siblings = Files.newDirectoryStream(realParent, prefix + "*")) {
             siblings.forEach(directory::deleteIfAbandoned);
         } catch (IOException e) {
@@ -65,12 +69,14 @@ public final class TemporaryDirectory implements AutoCloseable {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            OPEN_DIRECTORIES.remove(path);
         }
     }
 
     private void deleteIfAbandoned(Path sibling) {
         try {
-            if (OWN_PATHS.contains(sibling)
+            if (OPEN_DIRECTORIES.containsKey(sibling)
                     || !Files.getOwner(sibling, NOFOLLOW_LINKS).equals(Files.getOwner(path))) {
                 return;
             }

@@ -11,7 +11,7 @@ public final class ProgressBar implements AutoCloseable {
 
     private final PrintWriter stderr;
     private final String label;
-    private final long totalBytes;
+    private long totalBytes;
     private final boolean isTerminal = isTerminal();
     private final long intervalNanos = TimeUnit.MILLISECONDS.toNanos(isTerminal ? 100 : 5000);
     private final long startNanos = System.nanoTime();
@@ -24,7 +24,8 @@ public final class ProgressBar implements AutoCloseable {
         this.totalBytes = totalBytes;
     }
 
-    public synchronized void setCompletedBytes(long completedBytes) {
+    public synchronized void setProgress(long completedBytes, long newTotalBytes) {
+        totalBytes = newTotalBytes;
         addBytes(completedBytes - byteCount);
     }
 
@@ -37,7 +38,9 @@ public final class ProgressBar implements AutoCloseable {
 
     @Override
     public void close() {
-        drawLine(System.lineSeparator());
+        if (byteCount > 0 || totalBytes != UNKNOWN_TOTAL) {
+            drawLine(System.lineSeparator());
+        }
     }
 
     private void drawLine(String terminator) {

@@ -8,14 +8,11 @@ import io.varve.cli.output.Fields;
 import io.varve.cli.output.OutputFormat;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
-import io.varve.sql.internal.query.Exporter;
-import io.varve.sql.internal.query.FileFormat;
-import io.varve.sql.internal.query.QueryRunner;
-import io.varve.sql.internal.query.SqlSession;
+import io.varve.sql.VarveSql;
+import io.varve.sql.file.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -39,29 +36,22 @@ public final class SqlCommand extends ReadCommand {
 
     @Override
     protected void runRead(VarveClient client) throws IOException {
-        CompletableFuture<SqlSession> pendingSession = SqlSession.openAsync();
         String sql = query.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : query;
         Snapshot snapshot = snapshotOptions.getSnapshot(client.getDatabase(database));
         boolean isJson = getInvocation().getFormat() == OutputFormat.JSON;
-        try (SqlSession session = pendingSession.join()) {
-            if (output.isRequested()) {
-                FileFormat format = output.selectFormat();
-                Optional<Path> file = output.writeOutput(
-                        getInvocation(),
-                        session,
-                        path -> Exporter.exportQuery(session, snapshot, sql, format, path, output.keepsExactText));
-                if (file.isPresent()) {
-                    printResult(
-                            new Fields().add("version", snapshot.getVersion()).add("file", file.get()));
-                }
-                return;
+        if (output.isRequested()) {
+            FileFormat format = output.selectFormat();
+            Optional<Path> file =
+                    output.writeOutput(getInvocation(), format, target -> VarveSql.exportQuery(snapshot, sql, target));
+            if (file.isPresent()) {
+                printResult(new Fields().add("version", snapshot.getVersion()).add("file", file.get()));
             }
-            QueryRunner.runQuery(session, snapshot, sql, isJson, (columns, rows) -> {
-                Fields result = isJson
-                        ? new Fields().add("version", snapshot.getVersion()).add("columns", columns)
-                        : new Fields();
-                printResult(result.addGrid("rows", columns, rows));
-            });
+            return;
         }
+        VarveSql.runQuery(snapshot, sql, isJson, (columns, rows) -> {
+            Fields result =
+                    isJson ? new Fields().add("version", snapshot.getVersion()).add("columns", columns) : new Fields();
+            printResult(result.addGrid("rows", columns, rows));
+        });
     }
 }

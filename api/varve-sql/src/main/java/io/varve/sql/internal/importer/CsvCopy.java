@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.FormulaEscape;
 import io.varve.sql.internal.query.SqlText;
 import io.varve.table.TableException;
@@ -73,10 +74,10 @@ final class CsvCopy extends CsvRange.RecordHandler {
         // Spreadsheets save a blank row as delimiters. With one column, an empty line is the only way to write null.
         // With --null, a row of nulls need not be blank.
         keepsNullRows = CsvHeader.countUsedFields(header.names()) <= 1
-                || !options.nullValues.isEmpty()
+                || !options.getNullValues().isEmpty()
                 || header.isExportHeader();
-        keepsExactText = options.keepsExactText;
-        nullValues = options.nullValues.stream().map(String::toCharArray).toArray(char[][]::new);
+        keepsExactText = options.keepsExactText();
+        nullValues = options.getNullValues().stream().map(String::toCharArray).toArray(char[][]::new);
     }
 
     /** Copies {@code range} to one or more files whose paths start with {@code pathPrefix}. */

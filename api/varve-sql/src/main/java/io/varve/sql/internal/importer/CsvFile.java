@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.FormulaEscape;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.TableException;
@@ -54,7 +55,7 @@ final class CsvFile implements SourceFile {
             Arrays.setAll(columnSeparators, index -> columnSeparators[index] | copy.separators[index]);
             columnCount = Math.max(columnCount, copy.usedFieldCount);
         }
-        for (int position : options.columnNames.keySet()) {
+        for (int position : options.getColumnNames().keySet()) {
             if (position < 1 || position > header.names().size()) {
                 throw new TableException("--column-name has the position %s; expected 1 to %s"
                         .formatted(position, header.names().size()));
@@ -62,9 +63,9 @@ final class CsvFile implements SourceFile {
             columnCount = Math.max(columnCount, position);
         }
         fileSeparators = Arrays.stream(columnSeparators).reduce(0, (left, right) -> left | right) & ~AMBIGUOUS_POINT;
-        boolean hasDecimalComma = options.decimalSeparator == null
+        boolean hasDecimalComma = options.getDecimalSeparator() == null
                 ? header.delimiter() == ';' && fileSeparators == DECIMAL_COMMA
-                : options.decimalSeparator == ',';
+                : options.getDecimalSeparator() == ',';
         for (int index = 0; index < columnCount; index++) {
             columns.add(new SourceColumn(
                     selectName(index),
@@ -105,8 +106,8 @@ final class CsvFile implements SourceFile {
 
     @Override
     public SourceColumn readAsNumbers(SourceColumn column) throws IOException {
-        if (options.decimalSeparator != null) {
-            String value = NumberSeparators.formatUngrouped(column.value(), options.decimalSeparator);
+        if (options.getDecimalSeparator() != null) {
+            String value = NumberSeparators.formatUngrouped(column.value(), options.getDecimalSeparator());
             return new SourceColumn(column.name(), value, null, column.json(), column.hasDecimalComma(), 0, 0);
         }
         int index = columns.indexOf(column);
@@ -156,7 +157,7 @@ final class CsvFile implements SourceFile {
 
     /** Returns whether the column has a number such as 1.500, and the file does not show that its point is a decimal point. */
     private boolean hasAmbiguousNumbers(int index) {
-        if (options.decimalSeparator != null
+        if (options.getDecimalSeparator() != null
                 || (columnSeparators[index] & (AMBIGUOUS_POINT | DECIMAL_POINT)) != AMBIGUOUS_POINT) {
             return false;
         }
@@ -169,8 +170,8 @@ final class CsvFile implements SourceFile {
 
     private String selectName(int index) {
         String text = header.names().get(index);
-        String name = options.columnNames.getOrDefault(
-                index + 1, removeEscape(header.isExportHeader() ? text : text.strip()));
+        String name = options.getColumnNames()
+                .getOrDefault(index + 1, removeEscape(header.isExportHeader() ? text : text.strip()));
         String advice = "pass --column-name " + (index + 1) + "=NAME";
         int nameBytes = name.getBytes(UTF_8).length;
         if (nameBytes > MAX_NAME_BYTES) {
@@ -200,7 +201,7 @@ final class CsvFile implements SourceFile {
     }
 
     private String removeEscape(String text) {
-        return options.keepsExactText
+        return options.keepsExactText()
                 ? text
                 : text.substring(FormulaEscape.getEscapeLength(text.toCharArray(), 0, text.length()));
     }

@@ -1,5 +1,6 @@
 package io.varve.sql.internal.importer;
 
+import io.varve.sql.file.ImportOptions;
 import io.varve.table.TableException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -38,14 +39,14 @@ record CsvHeader(
 
     /** Finds the header and its delimiter, or throws {@link TableException} if the file does not determine them. */
     static CsvHeader readHeader(CsvRange file, ImportOptions options) throws IOException {
-        Character delimiter = options.delimiter;
-        long line = options.skippedLineCount + 1L;
-        try (BufferedReader lines = file.openText(options.skippedLineCount)) {
+        Character delimiter = options.getDelimiter();
+        long line = options.getSkippedLineCount() + 1L;
+        try (BufferedReader lines = file.openText(options.getSkippedLineCount())) {
             for (; ; line++) {
                 String text = lines.readLine();
                 if (text == null) {
                     throw new TableException("the file is empty%s; expected a header line"
-                            .formatted(options.skippedLineCount == 0 ? "" : " after --skip-lines"));
+                            .formatted(options.getSkippedLineCount() == 0 ? "" : " after --skip-lines"));
                 }
                 Matcher declaration = DELIMITER_LINE.matcher(text);
                 if (declaration.matches()) {
@@ -57,7 +58,7 @@ record CsvHeader(
             }
         }
         CsvHeader header = delimiter == null
-                ? selectDelimiter(file, line, Objects.equals(options.decimalSeparator, ','))
+                ? selectDelimiter(file, line, Objects.equals(options.getDecimalSeparator(), ','))
                 : readSample(file, line, delimiter);
         if (header.error != null) {
             throw header.error;

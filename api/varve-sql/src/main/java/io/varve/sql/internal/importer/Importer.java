@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
 import io.varve.table.InexactValueException;
@@ -48,18 +49,20 @@ public final class Importer {
         this.session = session;
         this.options = options;
         checkArgument(
-                options.skippedLineCount >= 0, "--skip-lines is %s; expected at least 0", options.skippedLineCount);
+                options.getSkippedLineCount() >= 0,
+                "--skip-lines is %s; expected at least 0",
+                options.getSkippedLineCount());
         checkArgument(
-                options.decimalSeparator == null || ".,".indexOf(options.decimalSeparator) >= 0,
+                options.getDecimalSeparator() == null || ".,".indexOf(options.getDecimalSeparator()) >= 0,
                 "--decimal-separator is '%s'; expected '.' or ','",
-                options.decimalSeparator);
+                options.getDecimalSeparator());
         checkArgument(
-                options.delimiter == null || "\"\r\n".indexOf(options.delimiter) < 0,
+                options.getDelimiter() == null || "\"\r\n".indexOf(options.getDelimiter()) < 0,
                 "--delimiter is a quote or a line break; expected any other character");
         checkArgument(
-                options.dateFormat == null || options.dateFormat.matches("(?s).*%-?[YyGcx].*"),
+                options.getDateFormat() == null || options.getDateFormat().matches("(?s).*%-?[YyGcx].*"),
                 "--date-format '%s' has no year; expected %Y or %y",
-                options.dateFormat);
+                options.getDateFormat());
         session.execute("SET threads = " + THREAD_COUNT + "; SET memory_limit = '" + MEMORY_LIMIT
                 + "'; SET enable_external_file_cache = false; SET GLOBAL parquet_metadata_cache = true");
         for (String name : fileNames) {
@@ -100,12 +103,13 @@ public final class Importer {
 
     /** Returns the columns of {@code schema} that the files have. */
     private TableSchema selectColumns(TableSchema schema) {
-        options.types.forEach((name, type) -> checkArgument(
-                schema.getColumn(name).type().equals(session.parseType(type)),
-                "--type %s=%s differs from the column's existing type %s",
-                name,
-                type,
-                schema.getColumn(name).type()));
+        options.getTypes()
+                .forEach((name, type) -> checkArgument(
+                        schema.getColumn(name).type().equals(session.parseType(type)),
+                        "--type %s=%s differs from the column's existing type %s",
+                        name,
+                        type,
+                        schema.getColumn(name).type()));
         Set<Column> present = new HashSet<>();
         for (InputFile file : files) {
             try {
@@ -176,7 +180,7 @@ public final class Importer {
                 if (source != null && !isDeclared.test(target.name()) && isGuess) {
                     value = "if(%s, error('varve_inexact_value:' || '%s:'), %s)"
                             .formatted(
-                                    ColumnProfile.formatContradiction(source, target.type(), options.dateFormat),
+                                    ColumnProfile.formatContradiction(source, target.type(), options.getDateFormat()),
                                     values.size(),
                                     value);
                 }
@@ -202,7 +206,8 @@ public final class Importer {
     }
 
     private String formatValue(@Nullable SourceColumn source, Column target, int index) {
-        ValueConverter converter = new ValueConverter("'varve_inexact_value:' || '" + index + ":'", options.dateFormat);
+        ValueConverter converter =
+                new ValueConverter("'varve_inexact_value:' || '" + index + ":'", options.getDateFormat());
         return source == null
                 ? ValueConverter.formatNull(target.type())
                 : converter.formatConversion(source, target.type());

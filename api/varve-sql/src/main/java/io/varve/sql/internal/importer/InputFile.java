@@ -5,7 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
-import io.varve.sql.internal.query.FileFormat;
+import io.varve.sql.file.FileFormat;
+import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
 import io.varve.table.TableException;
@@ -28,7 +29,7 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
     private static final Set<Integer> UTF_16_BYTE_ORDER_MARKS = Set.of(0xFEFF, 0xFFFE);
 
     static InputFile open(SqlSession session, String name, ImportOptions options) throws IOException {
-        FileFormat format = Optional.ofNullable(options.format)
+        FileFormat format = Optional.ofNullable(options.getFormat())
                 .or(() -> FileFormat.fromFileName(name.replaceFirst("\\.gz$", "")))
                 .orElseThrow(() -> new IllegalArgumentException(
                         "The format of '" + name + "' is unknown; pass --format csv, json, jsonl, parquet or arrow"));
@@ -37,7 +38,7 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
                 "Cannot read '%s': no such readable file",
                 name);
         try {
-            Path path = prepareFile(session, name, format.isBinary() ? UTF_8 : options.encoding);
+            Path path = prepareFile(session, name, format.isBinary() ? UTF_8 : options.getEncoding());
             int prefix = readPrefix(path);
             if (prefix == GZIPInputStream.GZIP_MAGIC) {
                 throw new TableException(

@@ -3,6 +3,7 @@ package io.varve.sql.internal.importer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
@@ -36,7 +37,7 @@ final class SchemaInference {
                     .filter(distinctNames::add)
                     .forEach(names::add);
         }
-        options.types.forEach((name, type) -> {
+        options.getTypes().forEach((name, type) -> {
             checkArgument(
                     distinctNames.contains(name), "--type names the column '%s'; expected one of %s", name, names);
             declaredTypes.put(name, session.parseType(type));
@@ -96,7 +97,7 @@ final class SchemaInference {
                 "SELECT column_index, %s FROM (SELECT column_index, %s FROM (SELECT unnest(range(%s)) AS column_index, unnest(%s) AS cell FROM (FROM %s %s))) GROUP BY 1"
                         .formatted(
                                 ColumnProfile.AGGREGATES,
-                                ColumnProfile.formatValueProfile(cell, options.dateFormat),
+                                ColumnProfile.formatValueProfile(cell, options.getDateFormat()),
                                 columns.size(),
                                 columns.stream().map(SourceColumn::formatText).toList(),
                                 file.source().openRelation(),

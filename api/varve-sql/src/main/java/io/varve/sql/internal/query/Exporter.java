@@ -2,6 +2,7 @@ package io.varve.sql.internal.query;
 
 import com.google.common.collect.Iterables;
 import io.varve.client.Snapshot;
+import io.varve.sql.file.FileFormat;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.RowBlock;

@@ -3,6 +3,7 @@ package io.varve.sql.internal.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ class CsvFileTest {
             StringBuilder text = new StringBuilder(random.nextBoolean() ? "\ufeff" : "");
             if (random.nextBoolean()) {
                 text.append("\"Title\nof two lines\" ,").append(selectElement(random, LINE_ENDINGS));
-                options.skippedLineCount = 2;
+                options.skippedLineCount(2);
             }
             text.append(selectElement(random, List.of("", " \n", "\r\n", "sep=" + delimiter + "\n")));
             List<String> names = IntStream.range(0, 2 + random.nextInt(3))

@@ -1,4 +1,4 @@
-package io.varve.sql.internal.query;
+package io.varve.sql.file;
 
 import com.google.common.base.Ascii;
 import java.util.Optional;

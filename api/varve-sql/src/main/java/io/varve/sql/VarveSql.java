@@ -1,0 +1,146 @@
+package io.varve.sql;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.client.CommitResult;
+import io.varve.client.Database;
+import io.varve.client.Job;
+import io.varve.client.NotFoundException;
+import io.varve.client.Snapshot;
+import io.varve.client.VersionExpiredException;
+import io.varve.sql.file.ImportOptions;
+import io.varve.sql.internal.TemporaryDirectory;
+import io.varve.sql.internal.importer.Importer;
+import io.varve.sql.internal.query.Exporter;
+import io.varve.sql.internal.query.QueryRunner;
+import io.varve.table.Table;
+import io.varve.table.TableAppender;
+import io.varve.table.TableSchema;
+import io.varve.table.TableSnapshot;
+import io.varve.table.WriteOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code varve import}, {@code export} and {@code sql} do, for Java programs. Each call runs its own DuckDB in this
+ * process, so any thread may call. A bad file or query causes a {@link io.varve.table.TableException}.
+ */
+public final class VarveSql {
+    /** Receives the result of a query. {@code rows} can be iterated once, during the call. */
+    public interface RowConsumer {
+        void acceptRows(List<String> columns, Iterable<List<@Nullable Object>> rows) throws IOException;
+    }
+
+    private VarveSql() {}
+
+    /** Appends the rows of {@code files} in one version, and creates the table if it is absent. The path "-" is stdin. */
+    public static ImportResult importFiles(
+            Database database,
+            String table,
+            List<Path> files,
+            ImportOptions options,
+            WriteOptions write,
+            ProgressListener progress)
+            throws IOException {
+        Job job = database.newJob(write.idempotencyKey(), write.requestId());
+        return job.runSteps(() -> {
+            try (PendingSession session = new PendingSession()) {
+                Snapshot snapshot = selectSnapshot(job.getDatabase(), job.beginRun());
+                Optional<TableSchema> schema =
+                        TableSnapshot.find(snapshot, table).map(TableSnapshot::getSchema);
+                Importer importer = new Importer(
+                        session.awaitSession(),
+                        files.stream().map(Path::toString).toList(),
+                        options);
+                try (TableAppender appender = importer.appendFiles(
+                        schema,
+                        columns -> new Table(job.getDatabase(), table).newAppender(columns, write.idempotencyKey()),
+                        completedBytes -> progress.reportProgress(completedBytes, importer.getTotalBytes()))) {
+                    CommitResult commit = appender.commit(write);
+                    return new ImportResult(
+                            commit,
+                            appender.getRowCount(),
+                            importer.getBlankRowCount(),
+                            schema.isEmpty() && !commit.replayed()
+                                    ? Optional.of(appender.getSchema())
+                                    : Optional.empty());
+                }
+            }
+        });
+    }
+
+    /** Runs a read-only query. Values are numbers, booleans, strings, lists, maps or null. */
+    public static void runQuery(Snapshot snapshot, String sql, RowConsumer consumer) {
+        runQuery(snapshot, sql, true, consumer);
+    }
+
+    /** Like {@link #runQuery(Snapshot, String, RowConsumer)}, but without {@code parsesNested}, nested values are SQL text. */
+    public static void runQuery(Snapshot snapshot, String sql, boolean parsesNested, RowConsumer consumer) {
+        try (PendingSession session = new PendingSession()) {
+            QueryRunner.runQuery(session.awaitSession(), snapshot, sql, parsesNested, consumer::acceptRows);
+        }
+    }
+
+    /** Writes all rows of {@code table}, and returns their count. */
+    public static long exportTable(TableSnapshot table, ExportTarget target, ProgressListener progress)
+            throws IOException {
+        try (PendingSession session = new PendingSession()) {
+            TableSnapshot.Size size = table.computeSize();
+            AtomicLong completedBytes = new AtomicLong();
+            replaceFile(
+                    target.file(),
+                    path -> Exporter.exportTable(
+                            session.awaitSession(),
+                            table,
+                            target.format(),
+                            path,
+                            target.keepsExactText(),
+                            block -> progress.reportProgress(
+                                    completedBytes.addAndGet(block.getInfo().getStoredSize()), size.storedBytes())));
+            return size.rowCount();
+        }
+    }
+
+    /** Writes the result of a read-only query. */
+    public static void exportQuery(Snapshot snapshot, String sql, ExportTarget target) throws IOException {
+        try (PendingSession session = new PendingSession()) {
+            replaceFile(
+                    target.file(),
+                    path -> Exporter.exportQuery(
+                            session.awaitSession(), snapshot, sql, target.format(), path, target.keepsExactText()));
+        }
+    }
+
+    private static void replaceFile(Path file, Consumer<Path> writer) throws IOException {
+        // A rename is atomic only within one filesystem.
+        Path parent = file.toAbsolutePath().resolveSibling("");
+        checkArgument(!Files.exists(file) || Files.isRegularFile(file), "'%s' is not a regular file", file);
+        checkArgument(
+                Files.isDirectory(parent) && Files.isWritable(parent),
+                "Cannot write '%s': '%s' is not a writable directory",
+                file,
+                parent);
+        try (TemporaryDirectory staging = TemporaryDirectory.create(parent, ".varve-export-")) {
+            writer.accept(staging.resolvePath("rows"));
+            Files.move(staging.resolvePath("rows"), file, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    /** A repeated run must convert the files as the first did, even if the table was replaced since. */
+    private static Snapshot selectSnapshot(Database database, Optional<CommitResult> existingCommit) {
+        try {
+            return existingCommit
+                    .map(commit -> database.getSnapshot(commit.version()))
+                    .orElseGet(database::getSnapshot);
+        } catch (VersionExpiredException | NotFoundException e) {
+            return database.getSnapshot();
+        }
+    }
+}
