@@ -83,6 +83,7 @@ public final class Node implements RequestHandler, MonitoredNode {
                 self,
                 shardCount,
                 options.failureTimeout(),
+                options.placementOptions(),
                 runtime.warmUp());
         router = new RequestRouter(
                 coordinator.getRoutes(),

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.math.LongMath;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.server.placement.PlacementOptions;
 import java.time.Duration;
 import java.util.OptionalInt;
 
@@ -23,6 +24,7 @@ public record NodeOptions(
         long blockCacheBytes,
         long pendingRequestBytes,
         Duration failureTimeout,
+        PlacementOptions placementOptions,
         String storeUri) {
     public static final int DEFAULT_SHARD_COUNT = 32;
     public static final NodeOptions DEFAULT = builder().build();
@@ -61,8 +63,9 @@ public record NodeOptions(
         private long indexCacheBytes = Runtime.getRuntime().maxMemory() / 8;
         private long blockCacheBytes = indexCacheBytes;
         private long pendingRequestBytes = indexCacheBytes;
-        private Duration failureTimeout = Duration.ofMillis(400);
+        private Duration failureTimeout = Duration.ofMillis(300);
 
+        private PlacementOptions placementOptions = PlacementOptions.DEFAULT;
         private String storeUri = "";
 
         private Builder() {}
@@ -103,6 +106,11 @@ public record NodeOptions(
             return this;
         }
 
+        public Builder placementOptions(PlacementOptions options) {
+            placementOptions = options;
+            return this;
+        }
+
         public NodeOptions build() {
             return new NodeOptions(
                     shardCount,
@@ -111,6 +119,7 @@ public record NodeOptions(
                     blockCacheBytes,
                     pendingRequestBytes,
                     failureTimeout,
+                    placementOptions,
                     storeUri);
         }
     }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    private static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final int ROUND_COUNT = 25;
     private static final int COMMITS_PER_ROUND = 200;
     private static final int DATABASE_COUNT = 20;

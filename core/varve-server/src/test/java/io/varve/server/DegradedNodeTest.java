@@ -30,13 +30,37 @@ class DegradedNodeTest {
 
     @ParameterizedTest
     @EnumSource
-    void onlyTheOutlierReportsDegradation(Fault fault) {
-        injectFault(fault, cluster.getProcess(0));
-        load.runFor(Duration.ofSeconds(3));
-
+    void outlierLosesItsShardsOnceAndRegainsThemAfterTheFault(Fault fault) {
+        Cancellable activeFault = injectFault(fault, cluster.getProcess(0));
+        long elapsedMillis = 0;
+        for (; elapsedMillis < 3000 && cluster.countLedShards(0) > 0; elapsedMillis += 100) {
+            load.runFor(Duration.ofMillis(100));
+        }
+        assertThat(cluster.countLedShards(0)).isZero();
         assertThat(List.of(0, 1, 2))
                 .map(index -> readHealth(index).isDegraded())
                 .containsExactly(true, false, false);
+        load.runFor(Duration.ofSeconds(1));
+        System.out.printf(
+                "%s: no shard after %d ms, slowest commit %d ms%n", fault, elapsedMillis, load.awaitMaxCommitMillis());
+
+        load.clearLatencies();
+        load.runFor(Duration.ofSeconds(1));
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(150);
+        cluster.runSeconds(10);
+        assertThat(cluster.countLedShards(0)).isZero();
+
+        activeFault.cancel();
+        cluster.awaitBalance(Duration.ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void nothingMovesWhenAllNodesAreSlow(Fault fault) {
+        cluster.processes.values().forEach(process -> injectFault(fault, process));
+        load.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.countTakeovers()).isEqualTo(SHARD_COUNT);
     }
 
     private NodeHealth readHealth(int index) {

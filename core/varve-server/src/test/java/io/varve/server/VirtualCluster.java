@@ -11,6 +11,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ShardDescriptor;
 import io.varve.protocol.v1.TableChange;
+import io.varve.server.placement.PlacementOptions;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
@@ -48,6 +49,9 @@ final class VirtualCluster {
 
     /** The extra delay of a message, by sender. */
     ToLongFunction<String> extraDelayNanos = from -> 0;
+
+    /** For nodes that start later. By default all nodes lead, so that a test can select any of them as a leader. */
+    PlacementOptions placementOptions = new PlacementOptions(Integer.MAX_VALUE, 15_000);
 
     long messageCount;
     long storeRequestCount;
@@ -113,7 +117,10 @@ final class VirtualCluster {
                                 "",
                                 0,
                                 () -> process.warmUp),
-                        NodeOptions.builder().shardCount(shardCount).build())
+                        NodeOptions.builder()
+                                .shardCount(shardCount)
+                                .placementOptions(placementOptions)
+                                .build())
                 .thenAccept(node -> {
                     process.node = node;
                     testbed.network().addListener(process, node);

@@ -30,6 +30,7 @@ public final class HealthMonitor {
     /** The exclusion doubles if the previous one ended more recently than this. */
     private static final long RELAPSE_MILLIS = 60_000;
 
+    private static final double PEAK_HALF_LIFE_MILLIS = 3000;
     private static final long CPU_INTERVAL_MILLIS = 500;
 
     /** Above this share of its CPUs, a node is slow because of its own load, which would slow any other node too. */
@@ -47,6 +48,7 @@ public final class HealthMonitor {
     private final RecentSamples schedulingMillis = new RecentSamples();
 
     private NodeLatencies latencies = NodeLatencies.getDefaultInstance();
+    private NodeLatencies outlierLatencies = latencies;
     private boolean isDegraded;
     private long lastCheckMillis;
 
@@ -59,6 +61,7 @@ public final class HealthMonitor {
     private long cpuSampleMillis;
     private long cpuSampleNanos;
     private double cpuUtilization;
+    private double peakRoundTripMillis;
 
     public HealthMonitor(ControlLoop loop, Membership membership, Environment environment, TimedStore store) {
         this.loop = loop;
@@ -81,7 +84,10 @@ public final class HealthMonitor {
                 .setRoundTripMs(membership.getPeerLatencies().getRoundTripMillis())
                 .setBusy(writeMillis.isFull(nowMillis))
                 .build();
-        membership.setOwnLatencies(latencies);
+        peakRoundTripMillis = Math.max(
+                latencies.getRoundTripMs(),
+                peakRoundTripMillis * Math.pow(0.5, (double) (nowMillis - lastCheckMillis) / PEAK_HALF_LIFE_MILLIS));
+        membership.setOwnLatencies(getReferenceLatencies());
         if (isDegraded || latencies.getLogStallMs() > SUSPICIOUS_STALL_MILLIS) {
             membership.getHeartbeat().expediteWrite();
         }
@@ -91,6 +97,11 @@ public final class HealthMonitor {
 
     public NodeLatencies getLatencies() {
         return latencies;
+    }
+
+    /** Returns the latest latencies that were far above those of the peers. */
+    public NodeLatencies getOutlierLatencies() {
+        return outlierLatencies;
     }
 
     public boolean isDegraded() {
@@ -107,16 +118,15 @@ public final class HealthMonitor {
         return latencies.getSchedulingDelayMs() >= OVERLOAD_DELAY_MILLIS;
     }
 
-    public boolean hasSpareCpu() {
-        return cpuUtilization < HIGH_CPU_UTILIZATION;
+    /** Returns the share of its CPUs that this process has used recently. */
+    public double getCpuUtilization() {
+        return cpuUtilization;
     }
 
     /** Returns whether a node with the latencies {@code other} would be degraded if this node were its only peer. */
     public boolean isMuchFasterThan(NodeLatencies other) {
-        NodeLatencies current = latencies.toBuilder()
-                .setStoreWriteMs(writeMillis.getMedian(loop.getUptimeMillis()))
-                .build();
-        return LatencyKind.describeOutlier(other, List.of(current)).isPresent();
+        return LatencyKind.describeOutlier(other, List.of(getReferenceLatencies()))
+                .isPresent();
     }
 
     /** Starts the exclusion, if this node is degraded and has just given up its first shards for that reason. */
@@ -128,23 +138,37 @@ public final class HealthMonitor {
         }
     }
 
+    /** Round trips rest on few samples. With random delays, one node's high value must not meet its peers' low ones. */
+    private NodeLatencies getReferenceLatencies() {
+        return latencies.toBuilder()
+                .setStoreWriteMs(writeMillis.getMedian(loop.getUptimeMillis()))
+                .setRoundTripMs((int) peakRoundTripMillis)
+                .build();
+    }
+
     private void sampleCpu(long nowMillis) {
         if (nowMillis - cpuSampleMillis >= CPU_INTERVAL_MILLIS) {
             long cpuNanos = environment.getCpuNanosPerProcessor();
-            cpuUtilization = (double) (cpuNanos - cpuSampleNanos) / 1e6 / (double) (nowMillis - cpuSampleMillis);
+            double sample = (double) (cpuNanos - cpuSampleNanos) / 1e6 / (double) (nowMillis - cpuSampleMillis);
+            cpuUtilization = Math.max(sample, (cpuUtilization + sample) / 2);
             cpuSampleNanos = cpuNanos;
             cpuSampleMillis = nowMillis;
         }
     }
 
     private void updateDegradation(long nowMillis) {
-        Optional<String> outlier = hasSpareCpu() ? describeOutlier() : Optional.empty();
+        Optional<String> outlier = cpuUtilization < HIGH_CPU_UTILIZATION ? describeOutlier() : Optional.empty();
+        if (outlier.isPresent()) {
+            outlierLatencies = latencies;
+        }
+        // A slow leader is better than none.
+        isDegraded = isDegraded && membership.getActivePeerFraction() > 0;
         // One sample after a pause of this process says nothing about the time in between.
         if (outlier.isPresent() == isDegraded || nowMillis - lastCheckMillis >= DEGRADATION_MILLIS) {
             lastAgreementMillis = nowMillis;
         } else if (outlier.isPresent()
                 && nowMillis - lastAgreementMillis >= DEGRADATION_MILLIS
-                && membership.hasActiveMajorityWithoutSelf()) {
+                && membership.getActivePeerFraction() >= 0.5) {
             LOGGER.warn("This node is degraded: {}", outlier.get());
             isDegraded = true;
             degradationStartMillis = nowMillis;

@@ -2,11 +2,13 @@ package io.varve.server.membership;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.varve.protocol.v1.Member;
+import io.varve.protocol.v1.NodeCapacity;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.protocol.v1.ViewEntries;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -30,8 +32,11 @@ public final class ClusterView {
     private static final int BUCKET_COUNT = 32;
     private static final int RING_SUCCESSOR_COUNT = 3;
     private static final long TOMBSTONE_MILLIS = 60_000;
-    private static final Comparator<Member> PRECEDENCE =
-            Comparator.comparingLong(Member::getIncarnation).thenComparingInt(Member::getStateValue);
+    private static final Comparator<Member> PRECEDENCE = Comparator.comparingLong(Member::getIncarnation)
+            .thenComparingInt(Member::getStateValue)
+            .thenComparingLong(Member::getRevision);
+    private static final Comparator<ShardLeader> LEADER_PRECEDENCE =
+            Comparator.comparingLong(ShardLeader::getEpoch).thenComparingLong(ShardLeader::getRevision);
 
     private final ControlLoop loop;
     private final Runnable changeListener;
@@ -41,6 +46,7 @@ public final class ClusterView {
     private final List<ShardLeader> leaders = new ArrayList<>();
     private final long[] digests = new long[BUCKET_COUNT];
     private final ViewEntries.Builder changes = ViewEntries.newBuilder();
+    private final BitSet changedShards = new BitSet();
     private final MemberChanges memberChanges;
     private Member self;
     private long version;
@@ -80,6 +86,16 @@ public final class ClusterView {
         }
     }
 
+    public void setOwnCapacity(NodeCapacity capacity) {
+        if (!capacity.equals(self.getCapacity())) {
+            self = self.toBuilder()
+                    .setCapacity(capacity)
+                    .setRevision(self.getRevision() + 1)
+                    .build();
+            putMember(self);
+        }
+    }
+
     public void mergeEntries(ViewEntries entries) {
         entries.getMembersList().forEach(this::mergeMember);
         entries.getLeadersList().forEach(this::mergeLeader);
@@ -102,10 +118,10 @@ public final class ClusterView {
     public void mergeLeader(ShardLeader leader) {
         int shard = leader.getShard();
         ShardLeader known = leaders.get(shard);
-        if (leader.getEpoch() > known.getEpoch()) {
+        if (LEADER_PRECEDENCE.compare(leader, known) > 0) {
             leaders.set(shard, leader);
             digests[shard % BUCKET_COUNT] ^= hashLeader(known) ^ hashLeader(leader);
-            changes.addLeaders(leader);
+            changedShards.set(shard);
             version++;
             changeListener.run();
         }
@@ -113,8 +129,11 @@ public final class ClusterView {
 
     private void putMember(Member member) {
         NodeDescriptor node = member.getNode();
-        LOGGER.debug("Node {} at {} is {}", node.getId(), node.getAddress(), member.getState());
-        memberChanges.recordChange(member.getState(), !members.containsKey(node.getId()));
+        Member known = members.get(node.getId());
+        if (known == null || known.getState() != member.getState()) {
+            LOGGER.debug("Node {} at {} is {}", node.getId(), node.getAddress(), member.getState());
+            memberChanges.recordChange(known == null && member.getState() == Member.State.ACTIVE);
+        }
         indexMember(member);
         if (member.getState() == Member.State.REMOVED) {
             loop.schedule(TOMBSTONE_MILLIS, () -> members.remove(node.getId(), member));
@@ -162,11 +181,6 @@ public final class ClusterView {
         return liveMembers.containsKey(id);
     }
 
-    public boolean isActive(String id) {
-        Member member = members.get(id);
-        return member != null && member.getState() == Member.State.ACTIVE;
-    }
-
     /** Returns the active and draining members in id order. */
     public List<Member> getLiveMembers() {
         return List.copyOf(liveMembers.values());
@@ -209,6 +223,8 @@ public final class ClusterView {
 
     /** Returns the entries that changed since the previous call. */
     ViewEntries drainChanges() {
+        changedShards.stream().forEach(shard -> changes.addLeaders(leaders.get(shard)));
+        changedShards.clear();
         ViewEntries entries = changes.build();
         changes.clear();
         return entries;
@@ -250,6 +266,6 @@ public final class ClusterView {
     }
 
     private static long hashLeader(ShardLeader leader) {
-        return Hashing.xxh3_64().hashLongLongToLong(leader.getShard(), leader.getEpoch());
+        return Hashing.xxh3_64().hashLongLongLongToLong(leader.getShard(), leader.getEpoch(), leader.getRevision());
     }
 }

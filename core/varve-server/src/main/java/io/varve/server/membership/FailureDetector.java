@@ -14,18 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Probes a small set of nodes and records which of them this node suspects. Confined to the control loop. */
 final class FailureDetector {
-    private static final int HOLD_MILLIS = 100;
+    /** A leader delays its answer by this much. A pause is noticed up to that much later than the failure timeout. */
+    private static final int STANDBY_HOLD_MILLIS = 50;
+
+    private static final int CANDIDATE_HOLD_MILLIS = 200;
     /** Lengthens the timeout where no failover waits, and for a first contact, which includes connection setup. */
     private static final int MAX_TIMEOUT_FACTOR = 5;
 
     private static final long PAUSE_THRESHOLD_MILLIS = 150;
-    private static final long MAX_SILENCE_THRESHOLD_MILLIS = 100;
+    private static final long MAX_OVERDUE_THRESHOLD_MILLIS = 100;
     private static final int WITNESS_COUNT = 3;
     private static final long LATE_ANSWER_PENALTY_MILLIS = 3000;
 
     enum ProbeRate {
         /** A probe is always outstanding. The interval applies after a failure. */
-        CONTINUOUS(50),
+        STANDBY(40),
+        /** Like {@link #STANDBY}, with a longer hold. */
+        CANDIDATE(50),
         BACKGROUND(1000),
         /** Keeps a connection open for surveys. */
         ON_DEMAND(60_000);
@@ -54,7 +59,7 @@ final class FailureDetector {
     private final Set<String> competitorIds = new TreeSet<>();
 
     /** For each silent target: how long its answer was overdue at the latest check, divided by its timeout factor. */
-    private final Map<String, Long> silenceMillisById = new HashMap<>();
+    private final Map<String, Long> overdueMillisById = new HashMap<>();
 
     private long lastProbeMillis;
     private long lastTickMillis;
@@ -96,13 +101,13 @@ final class FailureDetector {
     void checkTargets() {
         detectOwnPause();
         long nowMillis = loop.getUptimeMillis();
-        long thresholdMillis = Math.min(MAX_SILENCE_THRESHOLD_MILLIS, timeoutMillis / 4);
+        long thresholdMillis = Math.min(MAX_OVERDUE_THRESHOLD_MILLIS, timeoutMillis / 4);
         boolean isProbeNeeded = false;
-        silenceMillisById.clear();
+        overdueMillisById.clear();
         for (Target target : targets.values()) {
-            long silenceMillis = (nowMillis - target.answerDueMillis) / target.getTimeoutFactor();
-            if (target.suspicion != null || silenceMillis >= thresholdMillis) {
-                silenceMillisById.put(target.node.getId(), silenceMillis);
+            long overdueMillis = (nowMillis - target.answerDueMillis) / target.getTimeoutFactor();
+            if (target.suspicion != null || overdueMillis >= thresholdMillis) {
+                overdueMillisById.put(target.node.getId(), overdueMillis);
                 isProbeNeeded |= target.isHighPriority() || target.isLive();
             }
         }
@@ -159,12 +164,16 @@ final class FailureDetector {
         return target != null && target.isActive();
     }
 
+    boolean hasUnresponsiveTarget() {
+        return !overdueMillisById.isEmpty();
+    }
+
     boolean isUnresponsive(String id) {
-        return silenceMillisById.containsKey(id);
+        return overdueMillisById.containsKey(id);
     }
 
     boolean isPartitioned(String id) {
-        return silenceMillisById.getOrDefault(id, 0L) >= timeoutMillis * 5 / 4 && view.isLive(id);
+        return overdueMillisById.getOrDefault(id, 0L) >= timeoutMillis * 5 / 4 && view.isLive(id);
     }
 
     @Nullable
@@ -203,12 +212,15 @@ final class FailureDetector {
         /** Each late answer adds one {@link #LATE_ANSWER_PENALTY_MILLIS}. From the third, each adds one timeout. */
         long penaltyEndMillis;
 
+        /** The recent maximum, which extends the timeout on a link with varying delays. */
+        long peakRoundTripMillis;
+
         Target(NodeDescriptor node) {
             this.node = node;
         }
 
         boolean isHighPriority() {
-            return rate == ProbeRate.CONTINUOUS;
+            return rate == ProbeRate.STANDBY || rate == ProbeRate.CANDIDATE;
         }
 
         boolean hasAnswered() {
@@ -237,6 +249,8 @@ final class FailureDetector {
                         nowMillis + (MAX_TIMEOUT_FACTOR + 1) * LATE_ANSWER_PENALTY_MILLIS);
             }
             if (isDirect) {
+                peakRoundTripMillis =
+                        Math.max(peakRoundTripMillis * 9 / 10, Math.min(timeoutMillis, nowMillis - answerDueMillis));
                 answerDueMillis = Long.MAX_VALUE;
             }
             suspicion = null;
@@ -261,7 +275,7 @@ final class FailureDetector {
                     view,
                     peerLatencies,
                     node,
-                    (isShort ? getTimeoutFactor() : MAX_TIMEOUT_FACTOR) * timeoutMillis,
+                    (isShort ? getTimeoutFactor() : MAX_TIMEOUT_FACTOR) * timeoutMillis + 2 * peakRoundTripMillis,
                     this::chooseWitnesses,
                     result -> finishRound(result, startMillis, member));
             pendingStep = round::cancel;
@@ -286,7 +300,7 @@ final class FailureDetector {
                 suspicionListener.run();
             }
             if (isHighPriority() && result == ProbeRound.Result.ANSWERED) {
-                startRound(HOLD_MILLIS);
+                startRound(rate == ProbeRate.STANDBY ? STANDBY_HOLD_MILLIS : CANDIDATE_HOLD_MILLIS);
             } else {
                 pendingStep = loop.schedule(loop.addJitter(rate.intervalMillis), () -> startRound(0));
             }

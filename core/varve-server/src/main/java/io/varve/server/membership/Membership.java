@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -75,13 +76,17 @@ public final class Membership {
         ownLatencies = latencies;
     }
 
-    /** Returns whether at least half of the live members would still accept shards if this node did not. */
-    public boolean hasActiveMajorityWithoutSelf() {
+    /** Returns the fraction of the live members that are other nodes and accept shards. */
+    public double getActivePeerFraction() {
         List<Member> members = view.getLiveMembers();
         long activeCount = members.stream()
                 .filter(member -> member.getState() == Member.State.ACTIVE && !view.isSelf(member.getNode()))
                 .count();
-        return 2 * activeCount >= members.size();
+        return (double) activeCount / members.size();
+    }
+
+    public boolean hasUnresponsiveNode() {
+        return detector.hasUnresponsiveTarget();
     }
 
     /** Returns whether some node may be running whose gossip does not reach this one. */
@@ -109,19 +114,24 @@ public final class Membership {
         return detector.isPartitioned(id);
     }
 
-    /** Sends the view's changes to the neighbors, which pass on whatever is new to them. */
-    public void gossipChanges() {
+    /** Sends the view's changes to the neighbors, which pass on whatever is new to them. Returns false if there are none. */
+    public boolean gossipChanges() {
         ViewEntries changes = view.drainChanges();
-        if (changes.getMembersCount() + changes.getLeadersCount() > 0) {
-            for (NodeDescriptor neighbor : view.getNeighbors()) {
-                loop.callPeer(
-                        neighbor, PeerRequest.newBuilder().setGossip(changes), GOSSIP_TIMEOUT_MILLIS, ignored -> {});
-            }
+        if (changes.getMembersCount() + changes.getLeadersCount() == 0) {
+            return false;
         }
+        for (NodeDescriptor neighbor : view.getNeighbors()) {
+            loop.callPeer(neighbor, PeerRequest.newBuilder().setGossip(changes), GOSSIP_TIMEOUT_MILLIS, ignored -> {});
+        }
+        return true;
     }
 
-    /** Probes {@code leaders} continuously, and makes {@link #isUnresponsive} valid for {@code candidates} once one is late. */
-    public void monitorNodes(List<NodeDescriptor> leaders, List<NodeDescriptor> candidates) {
+    /**
+     * Probes {@code leaders} continuously, and most often {@code replicatedLeaders}, whose standby this node is. Makes
+     * {@link #isUnresponsive} valid for {@code candidates} once one is late.
+     */
+    public void monitorNodes(
+            Set<NodeDescriptor> leaders, Set<NodeDescriptor> replicatedLeaders, Set<NodeDescriptor> candidates) {
         Map<NodeDescriptor, ProbeRate> rates = new TreeMap<>(Comparator.comparing(NodeDescriptor::getId));
         candidates.forEach(node -> rates.put(node, ProbeRate.ON_DEMAND));
         view.getRingSuccessors(SAMPLE_SIZE).forEach(node -> rates.put(node, ProbeRate.ON_DEMAND));
@@ -130,7 +140,8 @@ public final class Membership {
         view.getUnreachableNodes().stream()
                 .filter(node -> view.isRingSuccessor(node.getId()))
                 .forEach(node -> rates.put(node, ProbeRate.BACKGROUND));
-        leaders.forEach(node -> rates.put(node, ProbeRate.CONTINUOUS));
+        leaders.forEach(node -> rates.put(node, ProbeRate.CANDIDATE));
+        replicatedLeaders.forEach(node -> rates.put(node, ProbeRate.STANDBY));
         detector.setTargets(rates);
     }
 

@@ -23,6 +23,7 @@ final class Readiness {
     synchronized List<Check> runChecks(Optional<NodeHealth> health, ClusterDescriptor cluster) {
         boolean isMember = health.filter(NodeHealth::isMember).isPresent();
         hasSettled |= isMember
+                && health.filter(NodeHealth::isWarm).isPresent()
                 && cluster.getShardsList().stream().allMatch(shard -> isSettled(shard, cluster.getResponderId()));
         return List.of(
                 new Check("membership", isMember, "a responsive node that has joined and is not shutting down"),

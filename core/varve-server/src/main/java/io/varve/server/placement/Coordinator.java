@@ -1,7 +1,5 @@
 package io.varve.server.placement;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.base.Suppliers;
 import io.varve.engine.shard.ShardContext;
 import io.varve.protocol.Transport;
@@ -13,10 +11,8 @@ import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.PeerResponse;
 import io.varve.protocol.v1.PrepareHandover;
 import io.varve.protocol.v1.Response;
-import io.varve.protocol.v1.ShardDescriptor;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.protocol.v1.StandbyUpdate;
-import io.varve.protocol.v1.ViewEntries;
 import io.varve.server.health.HealthMonitor;
 import io.varve.server.health.TimedStore;
 import io.varve.server.membership.ClusterView;
@@ -24,13 +20,9 @@ import io.varve.server.membership.ControlLoop;
 import io.varve.server.membership.Membership;
 import io.varve.server.routing.ShardRoute;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,8 +30,12 @@ import java.util.function.Supplier;
 /** Runs membership and placement for one node. Its public methods are thread-safe. */
 public final class Coordinator {
     private static final long TICK_MILLIS = 50;
-    /** Changes within this interval share one gossip message and one placement computation. */
-    private static final long BATCH_MILLIS = 2;
+    /** Changes within this interval share one placement computation, whose cost grows with the shard count. */
+    private static final long MIN_BATCH_MILLIS = 2;
+
+    private static final int SHARDS_PER_BATCH_MILLI = 128;
+    private static final long MIN_GOSSIP_INTERVAL_MILLIS = 20;
+
     /** Members that start together should find each other before any of them claims a shard. */
     private static final long JOIN_DELAY_MILLIS = 350;
     /** Shards move only after the members have been unchanged for this long. */
@@ -61,10 +57,15 @@ public final class Coordinator {
     private final ClusterView view;
     private final Membership membership;
     private final HealthMonitor health;
-    private final HandoverGate handoverGate;
-    private final String clusterId;
+    private final CapacityController capacity;
+    private final ShardControllers controllers;
+    private final ShardAnnouncer announcer;
+    private final HandoverSender handoverSender;
+    private final HandoverReceiver handoverReceiver;
+    private final ClusterDescriptor statusHeader;
     private final String nodeId;
-    private final List<ShardController> controllers = new ArrayList<>();
+    private final int minLeaderCount;
+    private final long batchMillis;
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile Supplier<ClusterDescriptor> status = ClusterDescriptor::getDefaultInstance;
@@ -72,7 +73,13 @@ public final class Coordinator {
     private long placementVersion = -1;
     private long discoveryEndMillis;
     private long lastSettledMillis;
-    private OptionalLong unstablePeriod = OptionalLong.empty();
+    private long lastUpdateMillis;
+    private long lastGossipMillis;
+
+    /** When every shard last had a leader in the leader set. */
+    private long lastCompleteMillis;
+
+    private Placement placement;
     private boolean isUpdateScheduled;
 
     public Coordinator(
@@ -83,19 +90,26 @@ public final class Coordinator {
             NodeDescriptor self,
             int shardCount,
             Duration failureTimeout,
+            PlacementOptions options,
             Supplier<CompletableFuture<Void>> warmUp) {
         this.loop = loop;
-        handoverGate = new HandoverGate(loop, warmUp);
-        clusterId = HexFormat.of().toHexDigits(context.store().getFormat().clusterId());
         nodeId = self.getId();
+        minLeaderCount = options.minLeaderCount();
+        batchMillis = MIN_BATCH_MILLIS + shardCount / SHARDS_PER_BATCH_MILLI;
+        statusHeader = ClusterDescriptor.newBuilder()
+                .setClusterId(
+                        HexFormat.of().toHexDigits(context.store().getFormat().clusterId()))
+                .setResponderId(nodeId)
+                .build();
         view = new ClusterView(loop, self, shardCount, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
         health = new HealthMonitor(loop, membership, context.store().getEnvironment(), timedStore);
-        StandbyChannel standbyChannel = new StandbyChannel(dataTransport);
-        for (int shard = 0; shard < shardCount; shard++) {
-            controllers.add(new ShardController(loop, view, membership, standbyChannel, context, shard));
-        }
-        publishStatus(Placement.assignShards(List.of(), Collections.nCopies(shardCount, "")));
+        capacity = new CapacityController(loop, health, nodeId, options.targetLoad(), warmUp);
+        controllers = new ShardControllers(loop, view, membership, dataTransport, context, shardCount);
+        announcer = new ShardAnnouncer(loop, view, shardCount);
+        handoverSender = new HandoverSender(loop, view, membership, health);
+        handoverReceiver = new HandoverReceiver(view, membership.getHeartbeat(), health, this::isEligible);
+        placement = computePlacement();
     }
 
     /** Returns a future that completes when this node knows the other members and starts to claim shards. */
@@ -112,7 +126,6 @@ public final class Coordinator {
         loop.execute(() -> {
             if (phase == Phase.JOINING || phase == Phase.RUNNING) {
                 phase = Phase.DRAINING;
-                controllers.forEach(ShardController::resetHandoverBackoff);
                 loop.schedule(DRAIN_TIMEOUT_MILLIS, this::finishDraining);
                 updateState();
             }
@@ -121,7 +134,7 @@ public final class Coordinator {
     }
 
     public List<ShardRoute> getRoutes() {
-        return controllers.stream().map(ShardController::getRoute).toList();
+        return controllers.getRoutes();
     }
 
     public ClusterDescriptor getStatus() {
@@ -136,27 +149,33 @@ public final class Coordinator {
                         membership.getHeartbeat().isStoreImpaired(),
                         health.isLogStalled(),
                         health.isDegraded(),
-                        controllers.stream()
-                                .map(ShardController::getCounts)
-                                .reduce(LeadershipCounts::plus)
-                                .orElseThrow()),
+                        capacity.isWarm(placement),
+                        controllers.getCounts()),
                 loop);
     }
 
     private void runTick() {
         loop.schedule(TICK_MILLIS, this::runTick);
-        health.checkHealth(controllers.stream()
+        List<ShardController> ledShards = controllers.getLedShards();
+        health.checkHealth(ledShards.stream()
                 .mapToLong(ShardController::getWriteStallNanos)
                 .max()
                 .orElse(0));
+        announcer.announceLoads(ledShards, placement.getMinWeight());
+        controllers.checkRoots();
+        if (phase != Phase.STOPPED) {
+            capacity.updateCapacity(placement);
+            view.setOwnCapacity(capacity.getCapacity());
+        }
         updateState();
     }
 
     private void scheduleUpdate() {
         if (!isUpdateScheduled) {
             isUpdateScheduled = true;
-            loop.schedule(BATCH_MILLIS, () -> {
+            loop.schedule(Math.max(1, lastUpdateMillis + batchMillis - loop.getUptimeMillis()), () -> {
                 isUpdateScheduled = false;
+                lastUpdateMillis = loop.getUptimeMillis();
                 updateState();
             });
         }
@@ -168,40 +187,58 @@ public final class Coordinator {
         }
         membership.checkProbes();
         view.setOwnState(isEligible() ? Member.State.ACTIVE : Member.State.DRAINING);
-        membership.gossipChanges();
         boolean isSettled = checkSettled();
         if (phase == Phase.JOINING && isSettled) {
             phase = Phase.RUNNING;
-            if (view.getLeaders().stream()
-                    .anyMatch(leader -> !view.isLive(leader.getNode().getId()))) {
-                view.getMemberChanges().endJoinWindow();
-            }
             updatePlacement();
             joined.complete(null);
-        } else if (placementVersion != view.getVersion()
-                || !unstablePeriod.equals(view.getMemberChanges().findUnstablePeriod())) {
+        } else if (placementVersion != view.getVersion()) {
             updatePlacement();
         }
+        if (loop.getUptimeMillis() - lastGossipMillis >= MIN_GOSSIP_INTERVAL_MILLIS && membership.gossipChanges()) {
+            lastGossipMillis = loop.getUptimeMillis();
+            loop.schedule(MIN_GOSSIP_INTERVAL_MILLIS, this::scheduleUpdate);
+        }
         if (phase == Phase.RUNNING) {
-            boolean mayRebalance = isSettled && !view.getMemberChanges().isJoinExpected();
-            controllers.forEach(controller -> checkShard(controller, mayRebalance));
+            controllers.checkLeaders();
+            checkHandovers(isSettled);
         } else if (phase == Phase.DRAINING) {
-            controllers.forEach(ShardController::releaseShard);
-            if (controllers.stream().allMatch(ShardController::isReleased)) {
-                finishDraining();
-            }
+            releaseShards();
         }
     }
 
-    private void checkShard(ShardController controller, boolean mayRebalance) {
-        controller.checkRoot();
-        controller.checkTakeover();
-        controller.checkSilence();
-        if (mayRebalance) {
-            controller.checkHandover();
+    private void checkHandovers(boolean isSettled) {
+        lastCompleteMillis = placement.hasLeaderOutsideSet() ? lastCompleteMillis : loop.getUptimeMillis();
+        long incompleteMillis = loop.getUptimeMillis() - lastCompleteMillis;
+        // Until a failover has ended, the weights do not show where shards are missing.
+        boolean mayRebalance = isSettled
+                && !view.getMemberChanges().isJoinExpected()
+                && (!placement.hasLeaderOutsideSet() || incompleteMillis >= MAX_SETTLE_MILLIS);
+        List<ShardController> ledShards = controllers.getLedShards();
+        if (membership.getHeartbeat().isStoreImpaired()) {
+            handoverSender.drainShards(ledShards, PrepareHandover.Reason.STORE_IMPAIRED);
+        } else if (health.isDegraded()) {
+            handoverSender.drainShards(ledShards, PrepareHandover.Reason.DEGRADED);
+        } else {
+            handoverSender.rebalanceShards(
+                    ledShards, mayRebalance && !ledShards.isEmpty() ? placement.getMoves() : Map.of());
         }
-        if (!controller.isReleased()) {
-            handoverGate.recordLeadership();
+    }
+
+    /** Advances the shutdown: hands the shards over, or only steps down if no node can take them. */
+    private void releaseShards() {
+        handoverSender.drainShards(controllers.getLedShards(), PrepareHandover.Reason.SHUTDOWN);
+        for (ShardController controller : controllers.getLedShards()) {
+            if (controller.canStartHandover()
+                    && controller.getSuccession().candidates().isEmpty()) {
+                loop.awaitResult(
+                        "step down from shard " + controller.getIndex(),
+                        controller.startRelease(),
+                        ignored -> controller.finishHandover());
+            }
+        }
+        if (controllers.areAllReleased()) {
+            finishDraining();
         }
     }
 
@@ -221,67 +258,28 @@ public final class Coordinator {
 
     private boolean isEligible() {
         return (phase == Phase.JOINING || phase == Phase.RUNNING)
-                && !membership.getHeartbeat().isStoreImpaired();
+                && !membership.getHeartbeat().isStoreImpaired()
+                && !health.isDegraded();
     }
 
     private void updatePlacement() {
-        placementVersion = view.getVersion();
-        unstablePeriod = view.getMemberChanges().findUnstablePeriod();
-        // A joining node has a partial view, in which it would be a candidate for far too many shards.
-        List<NodeDescriptor> eligibleNodes = view.getLiveMembers().stream()
-                .filter(member -> phase != Phase.JOINING && member.getState() == Member.State.ACTIVE)
-                .map(Member::getNode)
-                .toList();
-        List<Placement.Assignment> assignments = Placement.assignShards(
-                eligibleNodes,
-                view.getLeaders().stream()
-                        .map(leader -> leader.getNode().getId())
-                        .toList());
-        List<NodeDescriptor> monitoredLeaders = new ArrayList<>();
-        List<NodeDescriptor> earlierCandidates = new ArrayList<>();
-        for (int shard = 0; shard < controllers.size(); shard++) {
-            ShardController controller = controllers.get(shard);
-            controller.applyAssignment(assignments.get(shard), unstablePeriod);
-            NodeDescriptor leader = controller.getMonitoredLeader();
-            if (leader != null) {
-                monitoredLeaders.add(leader);
-                earlierCandidates.addAll(controller.getEarlierCandidates());
-            }
+        Placement previous = placement;
+        placement = computePlacement();
+        announcer.announceStandbys(placement);
+        if (placementVersion != view.getVersion()) {
+            placement = computePlacement();
         }
-        membership.monitorNodes(monitoredLeaders, earlierCandidates);
-        publishStatus(assignments);
+        controllers.applyPlacement(placement, !placement.hasSameNodes(previous));
     }
 
-    private void publishStatus(List<Placement.Assignment> assignments) {
+    private Placement computePlacement() {
+        placementVersion = view.getVersion();
         List<Member> members = view.getLiveMembers();
         List<ShardLeader> leaders = view.getLeaders();
-        status = Suppliers.memoize(() -> describeCluster(members, leaders, assignments));
-    }
-
-    private ClusterDescriptor describeCluster(
-            List<Member> members, List<ShardLeader> leaders, List<Placement.Assignment> assignments) {
-        ClusterDescriptor.Builder cluster =
-                ClusterDescriptor.newBuilder().setClusterId(clusterId).setResponderId(nodeId);
-        Set<String> liveIds = new HashSet<>();
-        for (Member member : members) {
-            cluster.addNodes(member.getNode());
-            liveIds.add(member.getNode().getId());
-        }
-        for (ShardLeader leader : leaders) {
-            ShardDescriptor.Builder shard = cluster.addShardsBuilder()
-                    .setShard(leader.getShard())
-                    .setEpoch(leader.getEpoch())
-                    .setLeaderAddress(leader.getNode().getAddress());
-            if (liveIds.contains(leader.getNode().getId())) {
-                shard.setLeaderId(leader.getNode().getId());
-            }
-            Placement.Assignment assignment = assignments.get(leader.getShard());
-            NodeDescriptor standby =
-                    assignment.candidates().stream().findFirst().orElse(NodeDescriptor.getDefaultInstance());
-            shard.setStandbyAddress(standby.getAddress())
-                    .setPreferredLeaderId((assignment.isMoveDue() ? standby : leader.getNode()).getId());
-        }
-        return cluster.build();
+        // A joining node has a partial view, in which it would be a candidate for far too many shards.
+        Placement result = new Placement(phase == Phase.JOINING ? List.of() : members, leaders, minLeaderCount);
+        status = Suppliers.memoize(() -> ClusterDescriptors.describeCluster(statusHeader, members, leaders, result));
+        return result;
     }
 
     private void finishDraining() {
@@ -316,7 +314,7 @@ public final class Coordinator {
             }
             case STANDBY_UPDATE -> {
                 StandbyUpdate update = request.getStandbyUpdate();
-                getController(update.getShard()).applyUpdate(update.getUpdate());
+                controllers.getController(update.getShard()).applyUpdate(update.getUpdate());
                 responder.accept(PeerResponse.newBuilder().setAccepted(true));
             }
             case PREPARE_HANDOVER -> prepareHandover(request.getPrepareHandover(), responder);
@@ -326,41 +324,15 @@ public final class Coordinator {
     }
 
     private void prepareHandover(PrepareHandover request, Consumer<PeerResponse.Builder> responder) {
-        ShardController controller = getController(request.getShard());
-        loop.execute(() -> handoverGate.admitHandover(request, () -> {
-            CompletableFuture<Boolean> storeHealth = request.getStoreImpaired()
-                    ? membership.getHeartbeat().verifyStoreHealth()
-                    : CompletableFuture.completedFuture(true);
-            if (!isEligible()) {
-                responder.accept(PeerResponse.newBuilder());
-                return;
-            }
-            storeHealth.thenAccept(isHealthy -> controller.warmUp(isWarm ->
-                    responder.accept(PeerResponse.newBuilder().setAccepted(isHealthy && isWarm && isEligible()))));
-        }));
+        List<ShardController> shards =
+                request.getShardsList().stream().map(controllers::getController).toList();
+        loop.execute(() -> handoverReceiver.prepareHandover(request, shards).thenAccept(responder));
     }
 
     private void completeHandover(CompleteHandover request, Consumer<PeerResponse.Builder> responder) {
-        ShardController controller = getController(request.getShard());
-        loop.execute(() -> {
-            if (!isEligible()) {
-                responder.accept(PeerResponse.newBuilder());
-                return;
-            }
-            controller
-                    .takeOver(request.getEpoch())
-                    .thenRun(() -> responder.accept(PeerResponse.newBuilder()
-                            .setAccepted(true)
-                            .setEntries(ViewEntries.newBuilder().addLeaders(view.getLeader(request.getShard())))));
-        });
-    }
-
-    private ShardController getController(int shard) {
-        checkArgument(
-                shard >= 0 && shard < controllers.size(),
-                "Shard %s is not below the shard count %s",
-                shard,
-                controllers.size());
-        return controllers.get(shard);
+        List<ShardController> shards = request.getShardsList().stream()
+                .map(released -> controllers.getController(released.getShard()))
+                .toList();
+        loop.execute(() -> handoverReceiver.completeHandover(request, shards).thenAccept(responder));
     }
 }

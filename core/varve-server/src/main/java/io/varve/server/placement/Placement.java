@@ -1,169 +1,208 @@
 package io.varve.server.placement;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import io.varve.protocol.v1.Member;
+import io.varve.protocol.v1.NodeCapacity;
 import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.ShardLeader;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * Assigns shards to nodes by rendezvous hashing with bounded load. It is a pure function of the eligible nodes and the
- * current leaders, so nodes with equal views agree. Loads differ by at most one, and a leader keeps its shards up to
- * that bound, so no more shards move than balance requires.
- */
+/** Where the shards should be. It is a pure function of a view, so nodes with equal views agree. Thread-safe. */
 final class Placement {
     static final int CANDIDATE_COUNT = 3;
 
-    /**
-     * The plan for one shard.
-     *
-     * @param candidates the nodes that succeed the current leader, by rank. The first is the standby
-     * @param isMoveDue whether the first candidate should lead instead of the current leader
-     */
-    record Assignment(List<NodeDescriptor> candidates, boolean isMoveDue) {}
+    /** Below about this load, a cluster balances its shards by count. */
+    private static final int MIN_TOTAL_WEIGHT = 5_000;
 
-    private record Choice(int shard, int nodeIndex, long score) {}
+    /** Bounds the nodes that receive one leader's log and probe it continuously. */
+    private static final int MAX_STANDBY_COUNT = 8;
 
-    private static final Comparator<Choice> BEST_FIRST =
-            Comparator.comparingLong(Choice::score).reversed().thenComparingInt(Choice::shard);
-    private static final int NO_NODE = -1;
+    private final List<ShardLeader> leaders;
+    private final Map<String, NodeDescriptor> activeNodes = new HashMap<>();
+    private final Map<String, Long> nodeWeights = new HashMap<>();
+    private final LeaderSet leaderSet;
+    private final Map<String, Member> setMembers = new TreeMap<>();
+    private final List<NodeDescriptor> setNodes;
+    private final long totalLoad;
+    private final long totalWeight;
+    private final long totalCapacity;
+    private final Supplier<Map<Integer, NodeDescriptor>> moves = Suppliers.memoize(this::planMoves);
 
-    private final List<NodeDescriptor> nodes;
-    private final long[] nodeHashes;
-    private final int[] leaderIndexes;
+    /** {@code members} are in id order, and {@code leaders} has one entry for each shard. */
+    Placement(List<Member> members, List<ShardLeader> leaders, int minLeaderCount) {
+        this.leaders = leaders;
+        List<Member> activeMembers = members.stream()
+                .filter(member -> member.getState() == Member.State.ACTIVE)
+                .toList();
+        activeMembers.forEach(member -> activeNodes.put(member.getNode().getId(), member.getNode()));
+        leaders.forEach(leader -> nodeWeights.merge(leader.getNode().getId(), getWeight(leader), Long::sum));
+        totalLoad = leaders.stream().mapToLong(ShardLeader::getLoad).sum();
+        totalWeight = nodeWeights.values().stream().mapToLong(Long::longValue).sum();
+        leaderSet = new LeaderSet(activeMembers, nodeWeights.keySet(), totalLoad, minLeaderCount);
+        leaderSet.getMembers().forEach(member -> setMembers.put(member.getNode().getId(), member));
+        setNodes = setMembers.values().stream().map(Member::getNode).toList();
+        totalCapacity =
+                setMembers.values().stream().mapToLong(LeaderSet::getTargetLoad).sum();
+    }
 
-    private Placement(List<NodeDescriptor> nodes, List<String> leaderIds) {
-        this.nodes = nodes;
-        nodeHashes = new long[nodes.size()];
-        Map<String, Integer> indexes = new HashMap<>();
-        for (int index = 0; index < nodes.size(); index++) {
-            nodeHashes[index] =
-                    Hashing.xxh3_64().hashCharsToLong(nodes.get(index).getId());
-            indexes.put(nodes.get(index).getId(), index);
+    /** A shard's weight is its load, but at least this, because even an idle shard takes memory and may become busy. */
+    long getMinWeight() {
+        return Math.max(1, MIN_TOTAL_WEIGHT / leaders.size());
+    }
+
+    long getTotalWeight() {
+        return totalWeight;
+    }
+
+    long getNodeWeight(String nodeId) {
+        return nodeWeights.getOrDefault(nodeId, 0L);
+    }
+
+    /** Returns the weight that a node would have if no node had a limit. It is 0 outside the leader set. */
+    long getShare(String nodeId) {
+        Member member = setMembers.get(nodeId);
+        return member == null ? 0 : Math.max(1, totalWeight * LeaderSet.getTargetLoad(member) / totalCapacity);
+    }
+
+    boolean isIdle() {
+        return totalLoad == 0;
+    }
+
+    boolean isInLeaderSet(String nodeId) {
+        return setMembers.containsKey(nodeId);
+    }
+
+    boolean hasLeaderOutsideSet() {
+        return !setMembers.keySet().containsAll(nodeWeights.keySet());
+    }
+
+    boolean isSurplus(String nodeId) {
+        return leaderSet.isSurplus(nodeId);
+    }
+
+    /** Returns whether a shard with the same entry has the same candidates in {@code other}. */
+    boolean hasSameNodes(Placement other) {
+        return setNodes.equals(other.setNodes)
+                && streamSpares().toList().equals(other.streamSpares().toList());
+    }
+
+    /** Returns the new leader of each shard that should move. */
+    Map<Integer, NodeDescriptor> getMoves() {
+        return moves.get();
+    }
+
+    /** Returns the nodes that succeed the leader of {@code shard}, by rank. The first is the standby. */
+    List<NodeDescriptor> getCandidates(int shard) {
+        ShardLeader leader = leaders.get(shard);
+        // A new store is dealt out evenly. Later, hashing keeps the candidates stable while other nodes fail.
+        Stream<NodeDescriptor> successors = leader.getEpoch() == 0
+                ? IntStream.range(0, setNodes.size())
+                        .mapToObj(offset -> setNodes.get((shard + offset) % setNodes.size()))
+                : setNodes.stream().collect(Comparators.least(CANDIDATE_COUNT + 1, compareByHash(shard))).stream();
+        return Streams.concat(
+                        Stream.ofNullable(activeNodes.get(leader.getStandbyId())),
+                        successors,
+                        streamSpares().limit(CANDIDATE_COUNT))
+                .filter(node -> !node.getId().equals(leader.getNode().getId()))
+                .distinct()
+                .limit(CANDIDATE_COUNT)
+                .toList();
+    }
+
+    Optional<NodeDescriptor> findStandby(int shard) {
+        return Optional.ofNullable(activeNodes.get(leaders.get(shard).getStandbyId()))
+                .or(() -> getCandidates(shard).stream().findFirst());
+    }
+
+    /** Returns the standbys that {@code leaderId} should change, so that its failure would leave the survivors balanced. */
+    Map<Integer, NodeDescriptor> planStandbys(String leaderId) {
+        // Each leader has its own order, so that the shards of several failed leaders do not meet on one node.
+        List<Member> others = setMembers.values().stream()
+                .filter(member -> !member.getNode().getId().equals(leaderId))
+                .sorted(Comparator.comparing(Member::getNode, compareByHash(leaderId.hashCode())))
+                .toList();
+        List<Member> warmMembers = others.stream().filter(this::isWarm).toList();
+        Balancer balancer = new Balancer();
+        (warmMembers.isEmpty() ? others : warmMembers)
+                .stream()
+                        .limit(MAX_STANDBY_COUNT)
+                        .forEach(member -> balancer.addNode(
+                                member.getNode(),
+                                LeaderSet.getTargetLoad(member),
+                                Long.MAX_VALUE,
+                                getNodeWeight(member.getNode().getId())));
+        for (ShardLeader leader : leaders) {
+            // A leader outside the set is about to hand over, which a new standby would only delay.
+            if (leader.getNode().getId().equals(leaderId)
+                    && (isInLeaderSet(leaderId) || !isInLeaderSet(leader.getStandbyId()))) {
+                balancer.addShard(leader.getShard(), getWeight(leader), leader.getStandbyId());
+            }
         }
-        leaderIndexes = leaderIds.stream()
-                .mapToInt(id -> indexes.getOrDefault(id, NO_NODE))
-                .toArray();
+        return balancer.planMoves(getVariableWeight());
     }
 
-    /** Returns one assignment for each element of {@code leaderIds}, which has the current leader of each shard. */
-    static List<Assignment> assignShards(List<NodeDescriptor> eligibleNodes, List<String> leaderIds) {
-        return new Placement(eligibleNodes, leaderIds).computeAssignments();
+    /** Returns the rendezvous order of the nodes for {@code key}. */
+    private static Comparator<NodeDescriptor> compareByHash(int key) {
+        return Comparator.comparingLong(
+                node -> Hashing.xxh3_64().hashLongLongToLong(key, node.getId().hashCode()));
     }
 
-    private List<Assignment> computeAssignments() {
-        int shardCount = leaderIndexes.length;
-        List<Choice> currentChoices = new ArrayList<>();
-        List<Integer> movingShards = new ArrayList<>();
-        for (int shard = 0; shard < shardCount; shard++) {
-            if (leaderIndexes[shard] == NO_NODE) {
-                movingShards.add(shard);
+    private Stream<NodeDescriptor> streamSpares() {
+        return leaderSet.getSpares().stream().map(Member::getNode);
+    }
+
+    private boolean isWarm(Member member) {
+        String id = member.getNode().getId();
+        return getLimit(member) >= getShare(id) || 2 * getNodeWeight(id) >= getShare(id);
+    }
+
+    /** The shards of a leader outside the set go to their standbys, which can take them at once. */
+    private Map<Integer, NodeDescriptor> planMoves() {
+        Map<Integer, NodeDescriptor> result = new TreeMap<>();
+        List<ShardLeader> retainedShards = new ArrayList<>();
+        for (ShardLeader leader : leaders) {
+            if (isInLeaderSet(leader.getNode().getId())) {
+                retainedShards.add(leader);
             } else {
-                currentChoices.add(new Choice(shard, leaderIndexes[shard], computeScore(shard, leaderIndexes[shard])));
+                findStandby(leader.getShard()).ifPresent(standby -> result.put(leader.getShard(), standby));
             }
         }
-        currentChoices.sort(BEST_FIRST);
-        Loads loads = new Loads(new int[nodes.size()], NO_NODE);
-        Map<Integer, List<Integer>> retainedShards = new TreeMap<>();
-        for (Choice choice : currentChoices) {
-            if (loads.tryAddShard(choice.nodeIndex())) {
-                retainedShards
-                        .computeIfAbsent(choice.nodeIndex(), ignored -> new ArrayList<>())
-                        .add(choice.shard());
-            } else {
-                movingShards.add(choice.shard());
-            }
-        }
-        Assignment[] assignments = new Assignment[shardCount];
-        distributeShards(movingShards, loads, true, assignments);
-        // A standby is the node that this function selects once the leader is gone, so a failover needs no second move.
-        retainedShards.forEach((nodeIndex, shards) ->
-                distributeShards(shards, new Loads(loads.shardCounts.clone(), nodeIndex), false, assignments));
-        return List.of(assignments);
+        Balancer balancer = new Balancer();
+        setMembers
+                .values()
+                .forEach(member ->
+                        balancer.addNode(member.getNode(), LeaderSet.getTargetLoad(member), getLimit(member), 0));
+        retainedShards.forEach(leader -> balancer.addShard(
+                leader.getShard(), getWeight(leader), leader.getNode().getId()));
+        result.putAll(balancer.planMoves(getVariableWeight()));
+        return result;
     }
 
-    private void distributeShards(List<Integer> shards, Loads loads, boolean isMoveDue, Assignment[] assignments) {
-        PriorityQueue<Choice> choices = new PriorityQueue<>(BEST_FIRST);
-        shards.forEach(shard -> choices.add(chooseNode(shard, loads::hasCapacity)));
-        while (!choices.isEmpty()) {
-            Choice choice = choices.remove();
-            if (choice.nodeIndex() == NO_NODE || loads.tryAddShard(choice.nodeIndex())) {
-                assignments[choice.shard()] = new Assignment(rankCandidates(choice), isMoveDue);
-            } else {
-                choices.add(chooseNode(choice.shard(), loads::hasCapacity));
-            }
-        }
+    /** Even a cold process can serve idle shards, and only an overloaded one gives up shards that it has. */
+    private long getLimit(Member member) {
+        NodeCapacity capacity = member.getCapacity();
+        long retainedWeight =
+                capacity.getOverloaded() ? 0 : getNodeWeight(member.getNode().getId());
+        return isIdle() ? Long.MAX_VALUE : Math.max(capacity.getWeightLimit(), retainedWeight);
     }
 
-    private List<NodeDescriptor> rankCandidates(Choice first) {
-        int leaderIndex = leaderIndexes[first.shard()];
-        List<NodeDescriptor> candidates = new ArrayList<>();
-        BitSet chosen = new BitSet();
-        int next = first.nodeIndex();
-        while (next != NO_NODE) {
-            chosen.set(next);
-            candidates.add(nodes.get(next));
-            next = candidates.size() == CANDIDATE_COUNT
-                    ? NO_NODE
-                    : chooseNode(first.shard(), index -> index != leaderIndex && !chosen.get(index))
-                            .nodeIndex();
-        }
-        return candidates;
+    private long getWeight(ShardLeader leader) {
+        return Math.max(getMinWeight(), leader.getLoad());
     }
 
-    private Choice chooseNode(int shard, IntPredicate isAllowed) {
-        Choice best = new Choice(shard, NO_NODE, Long.MIN_VALUE);
-        for (int index = 0; index < nodeHashes.length; index++) {
-            long score = computeScore(shard, index);
-            if (score >= best.score() && isAllowed.test(index)) {
-                best = new Choice(shard, index, score);
-            }
-        }
-        return best;
-    }
-
-    private long computeScore(int shard, int nodeIndex) {
-        return Hashing.xxh3_64().hashLongLongToLong(nodeHashes[nodeIndex], shard);
-    }
-
-    /** Lets every node have the mean load rounded down, and as many nodes as necessary one shard more. */
-    private final class Loads {
-        final int[] shardCounts;
-        private final int excludedIndex;
-        private final int quota;
-        private int remainder;
-
-        Loads(int[] shardCounts, int excludedIndex) {
-            this.shardCounts = shardCounts;
-            this.excludedIndex = excludedIndex;
-            int nodeCount = Math.max(1, shardCounts.length - (excludedIndex == NO_NODE ? 0 : 1));
-            quota = leaderIndexes.length / nodeCount;
-            remainder = leaderIndexes.length % nodeCount;
-            for (int index = 0; index < shardCounts.length; index++) {
-                if (index != excludedIndex && shardCounts[index] > quota) {
-                    remainder--;
-                }
-            }
-        }
-
-        boolean hasCapacity(int nodeIndex) {
-            return nodeIndex != excludedIndex && shardCounts[nodeIndex] < (remainder > 0 ? quota + 1 : quota);
-        }
-
-        boolean tryAddShard(int nodeIndex) {
-            if (!hasCapacity(nodeIndex)) {
-                return false;
-            }
-            if (++shardCounts[nodeIndex] > quota) {
-                remainder--;
-            }
-            return true;
-        }
+    private long getVariableWeight() {
+        return totalWeight - getMinWeight() * leaders.size();
     }
 }

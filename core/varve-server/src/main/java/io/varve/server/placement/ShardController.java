@@ -5,10 +5,7 @@ import io.varve.engine.shard.Leadership;
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.shard.ShardListener;
-import io.varve.protocol.v1.CompleteHandover;
 import io.varve.protocol.v1.NodeDescriptor;
-import io.varve.protocol.v1.PeerRequest;
-import io.varve.protocol.v1.PrepareHandover;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.server.membership.ClusterView;
 import io.varve.server.membership.ControlLoop;
@@ -16,10 +13,8 @@ import io.varve.server.membership.Membership;
 import io.varve.server.routing.Destination;
 import io.varve.server.routing.ShardRoute;
 import java.util.List;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +24,11 @@ final class ShardController {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardController.class);
     private static final long MIN_EPOCH_DURATION_MILLIS = 300;
     private static final long TAKEOVER_BACKOFF_MILLIS = 1000;
-    private static final long HANDOVER_BACKOFF_MILLIS = 200;
-    private static final long PREPARE_TIMEOUT_MILLIS = 8000;
-    private static final long TAKEOVER_TIMEOUT_MILLIS = 2000;
+    private static final long MAX_TAKEOVER_BACKOFF_MILLIS = 8000;
+
+    /** On a slow link, the target gets the last updates sooner from the store. */
+    private static final long LAST_UPDATE_TIMEOUT_MILLIS = 50;
+
     private static final long LOST_ROOT_INTERVAL_MILLIS = 100;
     private static final long PARTITION_ROOT_INTERVAL_MILLIS = 500;
 
@@ -49,22 +46,25 @@ final class ShardController {
     private final int index;
     private final Shard shard;
     private final ShardRoute route;
-    private final Succession succession;
     private final Backoff takeoverBackoff;
-    private final Backoff handoverBackoff;
 
     private volatile long lastUpdateMillis;
     private State state = State.NOT_LEADING;
     private CompletableFuture<Void> takeover = CompletableFuture.completedFuture(null);
-    private @Nullable NodeDescriptor preparingTarget;
+    private @Nullable NodeDescriptor handoverTarget;
+    private Succession succession;
+
+    /** The entry from which {@link #succession} was derived. */
+    private ShardLeader appliedEntry;
+
     private ShardLeader leader;
     private boolean isLeaderUnresponsive;
     private boolean isTakeoverExpected;
     private long leaderChangeMillis;
     /** When the last read of root ended, or the maximum value while one is running. */
     private long lastRootReadMillis;
-    /** The last time at which this node had no reason to take over. */
-    private long lastHealthyMillis;
+    /** Since when this node has had a reason to take over, or the maximum value. */
+    private long failureMillis = Long.MAX_VALUE;
     /** The last epoch that this node gave up voluntarily. */
     private long releasedEpoch;
 
@@ -84,9 +84,9 @@ final class ShardController {
         this.membership = membership;
         feed = new StandbyFeed(loop, standbyChannel, index);
         this.index = index;
-        succession = new Succession(view, membership);
-        takeoverBackoff = new Backoff(loop, TAKEOVER_BACKOFF_MILLIS);
-        handoverBackoff = new Backoff(loop, HANDOVER_BACKOFF_MILLIS);
+        succession = new Succession(List.of(), view, membership);
+        takeoverBackoff = new Backoff(loop, TAKEOVER_BACKOFF_MILLIS, MAX_TAKEOVER_BACKOFF_MILLIS);
+        appliedEntry = view.getLeader(index);
         leader = view.getLeader(index);
         shard = new Shard(context, index, new Listener());
         route = new ShardRoute(index, shard);
@@ -103,14 +103,20 @@ final class ShardController {
         shard.applyUpdate(update);
     }
 
-    /** Returns the leader that this node must probe as a candidate, if any. */
-    @Nullable
-    NodeDescriptor getMonitoredLeader() {
-        return succession.isCandidate() && leader.getEpoch() > 0 ? leader.getNode() : null;
+    int getIndex() {
+        return index;
     }
 
-    List<NodeDescriptor> getEarlierCandidates() {
-        return succession.getEarlierCandidates();
+    ShardLeader getLeader() {
+        return leader;
+    }
+
+    Succession getSuccession() {
+        return succession;
+    }
+
+    boolean isLeading() {
+        return state == State.LEADING;
     }
 
     LeadershipCounts getCounts() {
@@ -125,13 +131,18 @@ final class ShardController {
         return state == State.LEADING ? shard.getStatus().writeStallNanos() : 0;
     }
 
-    /** Adopts the view's leader and {@code assignment}, which was computed from the same view. */
-    void applyAssignment(Placement.Assignment assignment, OptionalLong unstablePeriod) {
+    boolean isEntryChanged() {
+        return !appliedEntry.equals(view.getLeader(index));
+    }
+
+    /** Adopts the view's leader and {@code candidates}, which were computed from the same view. */
+    void applyCandidates(List<NodeDescriptor> candidates) {
         adoptLeader();
+        appliedEntry = leader;
         boolean wasCandidate = succession.isCandidate();
-        succession.applyAssignment(leader.getEpoch(), assignment, unstablePeriod);
+        succession = new Succession(candidates, view, membership);
         if (succession.isCandidate() && !wasCandidate) {
-            lastHealthyMillis = loop.getUptimeMillis();
+            failureMillis = Long.MAX_VALUE;
             if (leader.getEpoch() == 0) {
                 readRoot();
             }
@@ -146,7 +157,7 @@ final class ShardController {
             return;
         }
         leaderChangeMillis = loop.getUptimeMillis();
-        lastHealthyMillis = leaderChangeMillis;
+        failureMillis = Long.MAX_VALUE;
         if (view.isSelf(leader.getNode())) {
             return;
         }
@@ -167,13 +178,25 @@ final class ShardController {
         }
     }
 
-    /** Reads root where gossip may fail to name the leader: after a loss, and while a partition is possible. */
-    void checkRoot() {
-        long elapsedMillis = loop.getUptimeMillis() - Math.max(lastRootReadMillis, leaderChangeMillis);
-        if (view.isSelf(leader.getNode())
-                && (state == State.NOT_LEADING
-                        ? elapsedMillis >= LOST_ROOT_INTERVAL_MILLIS
-                        : elapsedMillis >= PARTITION_ROOT_INTERVAL_MILLIS && membership.isPartitionPossible())) {
+    /** Takes the shard over if that is due, and keeps its route current. */
+    void checkLeader() {
+        // After a loss, gossip may fail to name the new leader.
+        if (state == State.NOT_LEADING
+                && view.isSelf(leader.getNode())
+                && loop.getUptimeMillis() - getRootReadMillis() >= LOST_ROOT_INTERVAL_MILLIS) {
+            readRoot();
+        }
+        checkTakeover();
+        checkResponsiveness();
+    }
+
+    /** Returns when this node last learned the leader from root or from gossip. */
+    long getRootReadMillis() {
+        return Math.max(lastRootReadMillis, leaderChangeMillis);
+    }
+
+    void confirmLeadership() {
+        if (loop.getUptimeMillis() - getRootReadMillis() >= PARTITION_ROOT_INTERVAL_MILLIS) {
             readRoot();
         }
     }
@@ -187,7 +210,7 @@ final class ShardController {
     }
 
     /** While the leader is silent, routes reads around it and lets its successor catch up before the takeover. */
-    void checkSilence() {
+    private void checkResponsiveness() {
         if (isLeaderUnresponsive || membership.isUnresponsive(leader.getNode().getId())) {
             publishRoute();
         }
@@ -195,12 +218,12 @@ final class ShardController {
         isTakeoverExpected =
                 isLeaderUnresponsive && succession.isCandidate() && succession.getTakeoverDelayMillis() == 0;
         if (isTakeoverExpected && !wasExpected && state == State.NOT_LEADING) {
-            warmUp(ignored -> {});
+            warmUp();
         }
     }
 
     /** Starts a takeover if the shard needs a leader and it is this node's turn. */
-    void checkTakeover() {
+    private void checkTakeover() {
         if (state != State.NOT_LEADING) {
             return;
         }
@@ -213,9 +236,10 @@ final class ShardController {
         if (succession.isCandidate()
                 && (leader.getEpoch() == 0
                         || membership.hasFailed(leader.getNode().getId(), leaderChangeMillis))) {
-            isDue |= nowMillis - lastHealthyMillis >= succession.getTakeoverDelayMillis();
+            failureMillis = Math.min(failureMillis, nowMillis);
+            isDue |= nowMillis - failureMillis >= succession.getTakeoverDelayMillis();
         } else {
-            lastHealthyMillis = nowMillis;
+            failureMillis = Long.MAX_VALUE;
         }
         if (isDue && takeoverBackoff.hasElapsed()) {
             failoverCount += leader.getEpoch() == 0 ? 0 : 1;
@@ -252,94 +276,57 @@ final class ShardController {
         return takeover;
     }
 
-    /** Catches up from the store, and tells {@code handler} whether that succeeded. */
-    void warmUp(Consumer<Boolean> handler) {
+    /** Catches up from the store. The future completes on the control loop, with whether that succeeded. */
+    CompletableFuture<Boolean> warmUp() {
+        CompletableFuture<Boolean> isReady = new CompletableFuture<>();
         loop.awaitResult(
                 "warm up shard " + index,
                 shard.warmUp().thenApply(ignored -> true),
-                result -> handler.accept(result.isPresent()));
+                result -> isReady.complete(result.isPresent()));
+        return isReady;
     }
 
-    /** Starts a handover if the placement prefers another node. */
-    void checkHandover() {
-        if (loop.getUptimeMillis() - leaderChangeMillis >= MIN_EPOCH_DURATION_MILLIS) {
-            prepareHandover();
-        }
+    boolean isEpochEstablished() {
+        return loop.getUptimeMillis() - leaderChangeMillis >= MIN_EPOCH_DURATION_MILLIS;
     }
 
-    void resetHandoverBackoff() {
-        handoverBackoff.reset();
+    boolean canStartHandover() {
+        return state == State.LEADING && handoverTarget == null;
     }
 
-    /** Advances the shutdown: hands the shard over, or only steps down if no node can take it. */
-    void releaseShard() {
-        if (state == State.LEADING && succession.getPlannedSuccessor() == null) {
-            setState(State.HANDING_OVER);
-            loop.awaitResult("step down from shard " + index, shard.stepDown(), ignored -> setState(State.NOT_LEADING));
-        } else {
-            prepareHandover();
-        }
+    /** Sends the log to {@code target} too, until {@link #finishHandover}. */
+    void setHandoverTarget(NodeDescriptor target) {
+        handoverTarget = target;
+        publishRoute();
     }
 
-    private @Nullable NodeDescriptor getHandoverTarget() {
-        return state == State.LEADING && succession.isMoveDue() ? succession.getPlannedSuccessor() : null;
-    }
-
-    private void prepareHandover() {
-        NodeDescriptor target = getHandoverTarget();
-        if (target == null || Objects.equals(target, preparingTarget) || !handoverBackoff.hasElapsed()) {
-            return;
-        }
-        preparingTarget = target;
-        PrepareHandover.Builder request = PrepareHandover.newBuilder()
-                .setShard(index)
-                .setBusy(feed.isBusy())
-                .setStoreImpaired(membership.getHeartbeat().isStoreImpaired());
-        loop.callPeer(
-                target, PeerRequest.newBuilder().setPrepareHandover(request), PREPARE_TIMEOUT_MILLIS, response -> {
-                    if (!Objects.equals(target, preparingTarget)) {
-                        return;
-                    }
-                    preparingTarget = null;
-                    if (!response.getPeer().getAccepted()) {
-                        handoverBackoff.recordFailure();
-                    } else if (Objects.equals(target, getHandoverTarget())) {
-                        completeHandover(target);
-                    }
-                });
-    }
-
-    private void completeHandover(NodeDescriptor target) {
-        long epoch = leader.getEpoch();
-        releasedEpoch = epoch;
+    /** Steps down. The future completes when the handover target, if there is one, needs no replay from the store. */
+    CompletableFuture<Void> startRelease() {
+        NodeDescriptor target = handoverTarget;
+        releasedEpoch = leader.getEpoch();
         setState(State.HANDING_OVER);
-        feed.setStandbys(List.of(target), shard);
-        // A target that has the last updates needs no replay from the store.
-        loop.awaitResult(
-                "step down from shard " + index,
-                shard.stepDown().thenCompose(ignored -> feed.awaitLastUpdate(target)),
-                ignored -> requestTakeover(target, epoch));
+        return target == null
+                ? shard.stepDown()
+                : shard.stepDown().thenCompose(ignored -> {
+                    CompletableFuture<Void> lastUpdate =
+                            feed.awaitLastUpdate(target).copy();
+                    loop.schedule(LAST_UPDATE_TIMEOUT_MILLIS, () -> lastUpdate.complete(null));
+                    return lastUpdate;
+                });
     }
 
-    private void requestTakeover(NodeDescriptor target, long epoch) {
-        CompleteHandover.Builder request =
-                CompleteHandover.newBuilder().setShard(index).setEpoch(epoch);
-        loop.callPeer(
-                target, PeerRequest.newBuilder().setCompleteHandover(request), TAKEOVER_TIMEOUT_MILLIS, response -> {
-                    view.mergeEntries(response.getPeer().getEntries());
-                    adoptLeader();
-                    if (leader.getEpoch() == epoch) {
-                        LOGGER.warn("Node {} did not confirm the takeover of shard {}", target.getId(), index);
-                        handoverBackoff.recordFailure();
-                    }
-                    setState(State.NOT_LEADING);
-                });
+    /** Ends a handover at any stage. If no other node has taken a released shard, this one takes it again. */
+    void finishHandover() {
+        handoverTarget = null;
+        adoptLeader();
+        setState(state == State.HANDING_OVER ? State.NOT_LEADING : state);
     }
 
     private void mergeLeadership(Leadership leadership) {
         view.mergeLeader(ShardLeader.newBuilder()
                 .setShard(index)
                 .setEpoch(leadership.epoch())
+                .setLoad(view.getLeader(index).getLoad())
                 .setNode(
                         NodeDescriptor.newBuilder().setId(leadership.leaderId()).setAddress(leadership.leaderAddress()))
                 .build());
@@ -350,9 +337,15 @@ final class ShardController {
         publishRoute();
     }
 
+    private List<NodeDescriptor> getStandbys() {
+        return Stream.concat(succession.candidates().stream().limit(1), Stream.ofNullable(handoverTarget))
+                .distinct()
+                .toList();
+    }
+
     private void publishRoute() {
         if (state != State.HANDING_OVER) {
-            feed.setStandbys(state == State.LEADING ? succession.getStandbys() : List.of(), shard);
+            feed.setStandbys(state == State.LEADING ? getStandbys() : List.of(), shard);
         }
         String leaderId = leader.getNode().getId();
         isLeaderUnresponsive = membership.isUnresponsive(leaderId);

@@ -65,6 +65,7 @@ public final class RequestRouter {
     /** Returns a future that never fails. */
     public CompletableFuture<Response> routeRequest(int shard, Request request) {
         ShardRoute route = routes.get(shard);
+        route.recordLoad(request);
         MemoryPool.Reservation reservation = memoryPool.newReservation(
                 Requests.isSheddable(request) ? Stage.REQUESTS : Stage.PRIORITY_REQUESTS, request.getDatabase());
         CompletableFuture<Response> result =

@@ -2,9 +2,11 @@ package io.varve.server.routing;
 
 import io.varve.engine.shard.Shard;
 import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.v1.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The current destination of one shard, and the requests that wait for it to change. Thread-safe. */
 public final class ShardRoute {
@@ -16,9 +18,13 @@ public final class ShardRoute {
      */
     public record ReadFallback(String standbyAddress, boolean isLeaderUnresponsive) {}
 
+    /** Handling this many bytes costs a leader about as much as one request. */
+    private static final int BYTES_PER_LOAD_UNIT = 16 << 10;
+
     private final int index;
     private final Shard shard;
     private final Set<Runnable> listeners = new LinkedHashSet<>();
+    private final LongAdder loadBytes = new LongAdder();
     private volatile Destination destination = Destination.UNKNOWN;
     private volatile ReadFallback readFallback = new ReadFallback("", false);
 
@@ -33,6 +39,18 @@ public final class ShardRoute {
 
     public Shard getShard() {
         return shard;
+    }
+
+    /** Counts {@code request} if this node leads the shard. The log position is answered from memory. */
+    void recordLoad(Request request) {
+        if (destination.isLocal() && !request.hasGetLogPosition()) {
+            loadBytes.add((long) BYTES_PER_LOAD_UNIT + request.getSerializedSize());
+        }
+    }
+
+    /** Returns the requests since the previous call, plus one for each 16 KiB of them. */
+    public double drainLoad() {
+        return (double) loadBytes.sumThenReset() / BYTES_PER_LOAD_UNIT;
     }
 
     Destination getDestination() {

@@ -4,6 +4,7 @@ import io.varve.engine.index.IndexOptions;
 import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.server.NodeOptions;
+import io.varve.server.placement.PlacementOptions;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
 import io.varve.testkit.Sampler;
@@ -45,6 +46,7 @@ record SimulationSettings(
                 .blockCacheBytes(sampler.chooseValue(0, 0, 1 << 30))
                 // With a short timeout or a long final read, a tiny budget fails calls even without faults.
                 .pendingRequestBytes(hasLongTimeout && !isLongRun && sampler.drawBoolean(0.3) ? 8 << 10 : 64 << 20)
+                .placementOptions(new PlacementOptions(sampler.chooseValue(1, 3, 100), sampler.chooseValue(20, 15_000)))
                 .failureTimeout(sampler.drawDuration(100, 600))
                 .build();
         return new SimulationSettings(

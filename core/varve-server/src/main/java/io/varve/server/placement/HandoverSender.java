@@ -1,0 +1,208 @@
+package io.varve.server.placement;
+
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.CompleteHandover;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.PrepareHandover;
+import io.varve.protocol.v1.PrepareHandover.Reason;
+import io.varve.server.health.HealthMonitor;
+import io.varve.server.membership.ClusterView;
+import io.varve.server.membership.ControlLoop;
+import io.varve.server.membership.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hands shards over in batches, one at a time for each target. Confined to the control loop. */
+final class HandoverSender {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HandoverSender.class);
+
+    private static final long INITIAL_BACKOFF_MILLIS = 200;
+    private static final long MAX_BACKOFF_MILLIS = 8000;
+    private static final long PREPARE_TIMEOUT_MILLIS = 8000;
+    private static final long TAKEOVER_TIMEOUT_MILLIS = 2000;
+
+    /** A target that is not the standby first receives the log for this long, so that it need not read it from the store. */
+    private static final long FEED_MILLIS = 250;
+
+    /** Bounds the burst of work on a target, where nothing is urgent. */
+    private static final int MAX_REBALANCING_BATCH_SIZE = 64;
+
+    /** Batches are compared by identity. */
+    private static final class Batch {
+        final NodeDescriptor target;
+        final List<ShardController> controllers = new ArrayList<>();
+        boolean isPrepared;
+
+        Batch(NodeDescriptor target) {
+            this.target = target;
+        }
+    }
+
+    private final ControlLoop loop;
+    private final ClusterView view;
+    private final Membership membership;
+    private final HealthMonitor health;
+    private final Map<String, Batch> batchesByTarget = new TreeMap<>();
+    private final Map<String, Backoff> backoffsByTarget = new TreeMap<>();
+    private Reason reason = Reason.REBALANCING;
+
+    HandoverSender(ControlLoop loop, ClusterView view, Membership membership, HealthMonitor health) {
+        this.loop = loop;
+        this.view = view;
+        this.membership = membership;
+        this.health = health;
+    }
+
+    /** Starts those of {@code moves} that concern {@code ledShards}. */
+    void rebalanceShards(List<ShardController> ledShards, Map<Integer, NodeDescriptor> moves) {
+        startBatches(
+                Reason.REBALANCING,
+                ledShards,
+                controller ->
+                        Stream.ofNullable(controller.isEpochEstablished() ? moves.get(controller.getIndex()) : null));
+    }
+
+    /** Offers each of {@code ledShards} to its first candidate that has not declined recently. */
+    void drainShards(List<ShardController> ledShards, Reason drainReason) {
+        startBatches(drainReason, ledShards, controller -> controller.getSuccession().candidates().stream());
+    }
+
+    private void startBatches(
+            Reason newReason,
+            List<ShardController> ledShards,
+            Function<ShardController, Stream<NodeDescriptor>> targets) {
+        for (Batch batch : List.copyOf(batchesByTarget.values())) {
+            if (!batch.isPrepared && (newReason != reason || !isAvailable(batch.target))) {
+                finishBatch(batch);
+            }
+        }
+        backoffsByTarget.keySet().removeIf(id -> newReason != reason || !view.isLive(id));
+        reason = newReason;
+        Map<String, Batch> newBatches = new TreeMap<>();
+        for (ShardController controller : ledShards) {
+            if (controller.canStartHandover()) {
+                targets.apply(controller)
+                        .filter(this::isAvailable)
+                        .findFirst()
+                        .filter(target -> !batchesByTarget.containsKey(target.getId()))
+                        .map(target -> newBatches.computeIfAbsent(target.getId(), id -> new Batch(target)))
+                        .filter(batch ->
+                                reason != Reason.REBALANCING || batch.controllers.size() < MAX_REBALANCING_BATCH_SIZE)
+                        .ifPresent(batch -> batch.controllers.add(controller));
+            }
+        }
+        batchesByTarget.putAll(newBatches);
+        newBatches.values().forEach(this::feedTarget);
+    }
+
+    private boolean isAvailable(NodeDescriptor target) {
+        Backoff backoff = backoffsByTarget.get(target.getId());
+        // On a slow link, every other node looks unresponsive.
+        return (backoff == null || backoff.hasElapsed())
+                && (reason == Reason.DEGRADED || !membership.isUnresponsive(target.getId()));
+    }
+
+    private void feedTarget(Batch batch) {
+        boolean hasLog = batch.controllers.stream()
+                .allMatch(controller -> controller.getSuccession().candidates().indexOf(batch.target) == 0);
+        batch.controllers.forEach(controller -> controller.setHandoverTarget(batch.target));
+        loop.schedule(hasLog ? 0 : FEED_MILLIS, () -> {
+            if (isCurrent(batch)) {
+                prepareTarget(batch);
+            }
+        });
+    }
+
+    private void prepareTarget(Batch batch) {
+        PrepareHandover.Builder request =
+                PrepareHandover.newBuilder().setReason(reason).setSenderLatencies(health.getOutlierLatencies());
+        batch.controllers.forEach(controller -> request.addShards(controller.getIndex()));
+        loop.callPeer(
+                batch.target,
+                PeerRequest.newBuilder().setPrepareHandover(request),
+                PREPARE_TIMEOUT_MILLIS,
+                response -> {
+                    if (!isCurrent(batch)) {
+                        return;
+                    }
+                    Set<Integer> readyShards = Set.copyOf(response.getPeer().getReadyShardsList());
+                    if (readyShards.size() < batch.controllers.size()) {
+                        recordFailure(batch);
+                    }
+                    releaseShards(
+                            batch,
+                            batch.controllers.stream()
+                                    .filter(controller ->
+                                            controller.isLeading() && readyShards.contains(controller.getIndex()))
+                                    .toList());
+                });
+    }
+
+    private void releaseShards(Batch batch, List<ShardController> readyControllers) {
+        if (readyControllers.isEmpty()) {
+            finishBatch(batch);
+            return;
+        }
+        batch.isPrepared = true;
+        health.recordHandover();
+        CompleteHandover.Builder request = CompleteHandover.newBuilder();
+        List<CompletableFuture<Void>> releases = new ArrayList<>();
+        for (ShardController controller : readyControllers) {
+            request.addShardsBuilder()
+                    .setShard(controller.getIndex())
+                    .setEpoch(controller.getLeader().getEpoch());
+            releases.add(controller.startRelease());
+        }
+        loop.awaitResult(
+                "step down from " + releases.size() + " shards",
+                Futures.collectResults(releases),
+                ignored -> requestTakeovers(batch, request));
+    }
+
+    private void requestTakeovers(Batch batch, CompleteHandover.Builder request) {
+        loop.callPeer(
+                batch.target,
+                PeerRequest.newBuilder().setCompleteHandover(request),
+                TAKEOVER_TIMEOUT_MILLIS,
+                response -> {
+                    view.mergeEntries(response.getPeer().getEntries());
+                    long unconfirmedCount = request.getShardsList().stream()
+                            .filter(released ->
+                                    view.getLeader(released.getShard()).getEpoch() == released.getEpoch())
+                            .count();
+                    if (unconfirmedCount > 0) {
+                        LOGGER.warn(
+                                "Node {} did not confirm the takeover of {} shards",
+                                batch.target.getId(),
+                                unconfirmedCount);
+                        recordFailure(batch);
+                    }
+                    finishBatch(batch);
+                });
+    }
+
+    private boolean isCurrent(Batch batch) {
+        return batch.equals(batchesByTarget.get(batch.target.getId()));
+    }
+
+    private void recordFailure(Batch batch) {
+        backoffsByTarget
+                .computeIfAbsent(
+                        batch.target.getId(), id -> new Backoff(loop, INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS))
+                .recordFailure();
+    }
+
+    private void finishBatch(Batch batch) {
+        batchesByTarget.remove(batch.target.getId());
+        batch.controllers.forEach(ShardController::finishHandover);
+    }
+}

@@ -1,0 +1,28 @@
+package io.varve.server.placement;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * How many nodes lead shards.
+ *
+ * @param minLeaderCount the number of nodes that lead even without load. All nodes need the same value
+ * @param targetLoad the load that this node should carry at most, even after another leader has failed. A load of 1 is
+ *     one request, or 16 KiB of requests, a second
+ */
+public record PlacementOptions(int minLeaderCount, int targetLoad) {
+    /** More load on one node would make its failure delay too many commits. */
+    static final int MAX_DEFAULT_LOAD = 15_000;
+
+    private static final int DEFAULT_LOAD_PER_CPU = 2_500;
+
+    public static final PlacementOptions DEFAULT = new PlacementOptions(
+            3,
+            Math.min(
+                    MAX_DEFAULT_LOAD,
+                    DEFAULT_LOAD_PER_CPU * Runtime.getRuntime().availableProcessors()));
+
+    public PlacementOptions {
+        checkArgument(minLeaderCount >= 1, "The minimum leader count is %s; expected at least 1", minLeaderCount);
+        checkArgument(targetLoad >= 1, "The target load is %s; expected at least 1", targetLoad);
+    }
+}

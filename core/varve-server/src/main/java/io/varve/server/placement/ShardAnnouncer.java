@@ -1,0 +1,83 @@
+package io.varve.server.placement;
+
+import io.varve.protocol.v1.ShardLeader;
+import io.varve.server.membership.ClusterView;
+import io.varve.server.membership.ControlLoop;
+import java.util.List;
+
+/** Publishes the load and the standby of each shard that this node leads. Confined to the control loop. */
+final class ShardAnnouncer {
+    private static final long SAMPLE_INTERVAL_MILLIS = 500;
+    private static final double SAMPLE_WEIGHT = 0.25;
+
+    /** Every announcement reaches every node, so smaller changes of a load are not announced. */
+    private static final double MIN_RELATIVE_CHANGE = 0.15;
+
+    /** A shard stops being idle at this fraction of the minimum weight. */
+    private static final double BUSY_FRACTION = 1.0 / 64;
+
+    private final ControlLoop loop;
+    private final ClusterView view;
+    private final double[] loads;
+
+    /** The epoch to which each element of {@link #loads} belongs. */
+    private final long[] epochs;
+
+    private long lastSampleMillis;
+
+    ShardAnnouncer(ControlLoop loop, ClusterView view, int shardCount) {
+        this.loop = loop;
+        this.view = view;
+        loads = new double[shardCount];
+        epochs = new long[shardCount];
+    }
+
+    void announceStandbys(Placement placement) {
+        String nodeId = view.getSelf().getId();
+        if (placement.getNodeWeight(nodeId) > 0) {
+            placement
+                    .planStandbys(nodeId)
+                    .forEach((shard, standby) ->
+                            announceEntry(view.getLeader(shard).toBuilder().setStandbyId(standby.getId())));
+        }
+    }
+
+    void announceLoads(List<ShardController> controllers, long minWeight) {
+        long elapsedMillis = loop.getUptimeMillis() - lastSampleMillis;
+        if (elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
+            return;
+        }
+        lastSampleMillis += elapsedMillis;
+        for (ShardController controller : controllers) {
+            int shard = controller.getIndex();
+            ShardLeader entry = view.getLeader(shard);
+            double sample = controller.getRoute().drainLoad() * 1000 / (double) elapsedMillis;
+            // The first sample of an epoch covers only a part of the interval.
+            loads[shard] = epochs[shard] == entry.getEpoch()
+                    ? loads[shard] + SAMPLE_WEIGHT * (sample - loads[shard])
+                    : entry.getLoad();
+            epochs[shard] = entry.getEpoch();
+            int load = selectLoad(entry.getLoad(), loads[shard], (double) minWeight);
+            if (load != entry.getLoad()) {
+                announceEntry(entry.toBuilder().setLoad(load));
+            }
+        }
+    }
+
+    /** Returns the load to announce, which is {@code announcedLoad} unless the difference matters. */
+    private static int selectLoad(int announcedLoad, double measuredLoad, double minWeight) {
+        double busyLoad = Math.max(1, BUSY_FRACTION * minWeight);
+        if (measuredLoad < (announcedLoad == 0 ? busyLoad : busyLoad / 4)) {
+            return 0;
+        }
+        // The square root covers the random variation of a request count.
+        double minChange = MIN_RELATIVE_CHANGE * announcedLoad + 2 * Math.sqrt(announcedLoad);
+        return Math.abs(measuredLoad - announcedLoad) > minChange ? (int) Math.ceil(measuredLoad) : announcedLoad;
+    }
+
+    private void announceEntry(ShardLeader.Builder entry) {
+        if (view.isSelf(entry.getNode())) {
+            view.mergeLeader(entry.setRevision(entry.getRevision() + 1).build());
+        }
+    }
+}

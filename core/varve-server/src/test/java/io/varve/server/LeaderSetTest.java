@@ -1,0 +1,81 @@
+package io.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.server.placement.PlacementOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How many nodes lead as the load changes, in virtual time. */
+class LeaderSetTest {
+    @Test
+    void leadershipSpreadsUnderLoadAndGathersAfterIt() {
+        VirtualCluster cluster = startCluster(10, 12, 150);
+        assertThat(findLeaders(cluster)).hasSize(3);
+
+        VirtualLoad load = new VirtualLoad(cluster);
+        load.runFor(Duration.ofSeconds(10));
+        assertThat(findLeaders(cluster)).hasSizeBetween(5, 6);
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(400);
+
+        cluster.runSeconds(80);
+        assertThat(findLeaders(cluster)).hasSize(3);
+    }
+
+    @Test
+    void spareReplacesKilledLeader() {
+        verifyFailover(6, 12);
+    }
+
+    @Tag("slow")
+    @ParameterizedTest
+    @CsvSource({"300, 256", "20, 2560"})
+    void failoverInLargeClusterNeedsFewMessages(int nodeCount, int shardCount) {
+        verifyFailover(nodeCount, shardCount);
+    }
+
+    private static void verifyFailover(int nodeCount, int shardCount) {
+        VirtualCluster cluster = startCluster(nodeCount, shardCount, 15_000);
+        cluster.runSeconds(5);
+        cluster.messageCount = 0;
+        cluster.runSeconds(5);
+        long idleCount = cluster.messageCount / nodeCount;
+        assertThat(findLeaders(cluster)).hasSize(3);
+
+        findLeaders(cluster).get(0).kill();
+        cluster.runSeconds(5);
+        long failoverCount = cluster.messageCount / nodeCount - 2 * idleCount;
+
+        System.out.printf(
+                "%d nodes, %d shards: %d requests a node in 5 idle seconds, and %d more for a failover%n",
+                nodeCount, shardCount, idleCount, failoverCount);
+        assertThat(findLeaders(cluster)).hasSize(3).allMatch(VirtualProcess::isAlive);
+        assertThat(idleCount).isLessThan(250);
+        assertThat(failoverCount).isLessThan(1500);
+    }
+
+    private static VirtualCluster startCluster(int nodeCount, int shardCount, int targetLoad) {
+        VirtualCluster cluster = new VirtualCluster(1, shardCount);
+        cluster.placementOptions = new PlacementOptions(3, targetLoad);
+        IntStream.range(0, nodeCount).forEach(cluster::startNode);
+        cluster.runSeconds(5);
+        return cluster;
+    }
+
+    private static List<VirtualProcess> findLeaders(VirtualCluster cluster) {
+        VirtualProcess observer = cluster.processes.values().stream()
+                .filter(VirtualProcess::isAlive)
+                .findFirst()
+                .orElseThrow();
+        List<String> leaderIds = VirtualCluster.getLeaderIds(observer);
+        assertThat(leaderIds).doesNotContain("");
+        return cluster.processes.values().stream()
+                .filter(process -> leaderIds.contains(process.node.getId()))
+                .toList();
+    }
+}
