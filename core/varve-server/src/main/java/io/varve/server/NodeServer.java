@@ -102,7 +102,7 @@ public final class NodeServer implements AutoCloseable {
         Authorizer authorizer = new Authorizer(handler);
         new JsonApi(authorizer, flowControl, read -> handler.reportFailure(read, UnreadResponses.SHED_RESPONSE))
                 .addRoutes(routes);
-        monitor.addRoutes(routes);
+        monitor.addRoutes(routes, authorizer);
         return routes;
     }
 
@@ -135,14 +135,16 @@ public final class NodeServer implements AutoCloseable {
                 WarmUp::startOnce);
         Node openedNode = Startup.awaitResult(Node.open(runtime, options, flowControl));
         node = openedNode;
-        monitor.startSampling(openedNode);
+        monitor.startSampling(openedNode, controlTransport);
         Startup.awaitResult(openedNode.joinCluster());
     }
 
     private CompletableFuture<Response> handleRequest(Request request) {
         Node currentNode = node;
         if (currentNode != null) {
-            return currentNode.handle(request);
+            return request.hasInternal() && request.getGetClusterStatus().hasActivity()
+                    ? monitor.reportActivity(request)
+                    : currentNode.handle(request);
         }
         // No peer knows this process yet, so a peer request is for an earlier process at this address.
         return CompletableFuture.completedFuture(

@@ -14,7 +14,10 @@ import java.util.function.Predicate;
 
 /** Estimates the databases with the most commits from a bounded random sample of each interval. Thread-safe. */
 final class BusiestDatabases {
-    record DatabaseRate(String name, double commitRate) {}
+    record DatabaseRate(String name, double commitRate) {
+        static final Comparator<DatabaseRate> BUSIEST_FIRST =
+                Comparator.comparingDouble(DatabaseRate::commitRate).reversed().thenComparing(DatabaseRate::name);
+    }
 
     private record Interval(long samplingPeriod, LongAdder commitCount, Map<String, Long> commitsByDatabase) {
         Interval(long samplingPeriod) {
@@ -60,10 +63,6 @@ final class BusiestDatabases {
         return totals.entrySet().stream()
                 .filter(entry -> filter.test(entry.getKey()))
                 .map(entry -> new DatabaseRate(entry.getKey(), entry.getValue() / durationSeconds))
-                .collect(Comparators.least(
-                        maxCount,
-                        Comparator.comparingDouble(DatabaseRate::commitRate)
-                                .reversed()
-                                .thenComparing(DatabaseRate::name)));
+                .collect(Comparators.least(maxCount, DatabaseRate.BUSIEST_FIRST));
     }
 }

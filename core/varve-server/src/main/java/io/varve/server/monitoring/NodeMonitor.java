@@ -1,5 +1,7 @@
 package io.varve.server.monitoring;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -14,30 +16,36 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.protocol.Transport;
+import io.varve.protocol.v1.ActivityFilter;
 import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.NodeActivity;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.server.http.HttpCall;
 import io.varve.server.http.HttpReply;
 import io.varve.server.http.HttpRoutes;
 import io.varve.server.rpc.GuardedHandler;
 import io.varve.server.rpc.UnreadResponses;
+import io.varve.server.security.Authorizer;
 import io.varve.server.security.Grant;
+import io.varve.server.security.Permission;
 import io.varve.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the metrics, health checks and status page of one node. Thread-safe. */
 public final class NodeMonitor implements AutoCloseable {
-    private static final int BUSIEST_DATABASE_COUNT = 10;
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final BusiestDatabases busiestDatabases = new BusiestDatabases();
@@ -51,6 +59,7 @@ public final class NodeMonitor implements AutoCloseable {
                     .setDaemon(true)
                     .build());
     private volatile @Nullable MonitoredNode node;
+    private volatile @Nullable ClusterReporter reporter;
     private long intervalStartNanos = System.nanoTime();
 
     public NodeMonitor() {
@@ -90,13 +99,15 @@ public final class NodeMonitor implements AutoCloseable {
                 .register(registry);
     }
 
-    public void startSampling(MonitoredNode openedNode) {
+    public void startSampling(MonitoredNode openedNode, Transport peerTransport) {
+        reporter = new ClusterReporter(
+                openedNode::getStatus, this::reportActivity, peerTransport, requestMetrics.getCommitBuckets(), sampler);
         node = openedNode;
         sampler.scheduleWithFixedDelay(this::finishInterval, 1, 1, TimeUnit.SECONDS);
     }
 
     /** Large replies are formatted on the monitor's own thread, where they wait for no tenant's work. */
-    public void addRoutes(HttpRoutes routes) {
+    public void addRoutes(HttpRoutes routes, Authorizer authorizer) {
         routes.addPublicGet("/livez", call -> CompletableFuture.completedFuture(HttpReply.ofText(200, "ok\n")));
         routes.addPublicGet(
                 "/readyz",
@@ -104,9 +115,16 @@ public final class NodeMonitor implements AutoCloseable {
                         .thenApply(checks -> Readiness.formatReply(
                                 checks, call.findParameter("verbose").isPresent())));
         routes.addGet("/metrics", call -> collectNodeMetrics().thenApplyAsync(this::formatMetrics, sampler));
-        routes.addGet(
-                "/status/report",
-                call -> checkReadiness().thenApplyAsync(checks -> formatReport(checks, call.grant()), sampler));
+        addDocumentRoute(
+                routes, "/status/report", call -> requireNonNull(reporter).getReport(call.grant()));
+        addDocumentRoute(
+                routes,
+                "/status/databases",
+                call -> DatabaseSearch.findDatabases(
+                        request -> authorizer.executeRequest(call.grant(), request),
+                        requireNonNull(node).getStatus().getShardsCount(),
+                        call.findParameter("prefix").orElse(""),
+                        call.findParameter("after").orElse("")));
         StatusPage.addFileRoutes(routes);
     }
 
@@ -114,7 +132,8 @@ public final class NodeMonitor implements AutoCloseable {
         long nowNanos = System.nanoTime();
         double durationSeconds = (nowNanos - intervalStartNanos) / 1e9;
         intervalStartNanos = nowNanos;
-        history.finishInterval(System.currentTimeMillis(), durationSeconds);
+        history.finishInterval(durationSeconds);
+        requireNonNull(reporter).recordMembers();
         busiestDatabases.finishInterval(durationSeconds);
         outcomeLog.flushEntries();
     }
@@ -144,15 +163,39 @@ public final class NodeMonitor implements AutoCloseable {
         return new HttpReply(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteString());
     }
 
-    private HttpReply formatReport(List<Readiness.Check> checks, Grant grant) {
-        Map<String, Long> mutationCounts = Arrays.stream(MutationOutcome.values())
-                .collect(Collectors.toMap(Instruments::formatLabel, requestMetrics::getMutationCount));
-        return new StatusPage.Report(
-                        checks,
-                        mutationCounts,
-                        history.getSamples(),
-                        busiestDatabases.listBusiest(grant::coversDatabase, BUSIEST_DATABASE_COUNT))
-                .toReply();
+    private void addDocumentRoute(HttpRoutes routes, String path, Function<HttpCall, CompletableFuture<?>> loader) {
+        routes.addGet(
+                path,
+                call -> node == null
+                        ? CompletableFuture.completedFuture(HttpReply.ofText(503, "The node is starting\n"))
+                        : loader.apply(call).thenApplyAsync(StatusPage::formatReply, sampler));
+    }
+
+    /** Answers a node that collects the cluster's activity. */
+    public CompletableFuture<Response> reportActivity(Request request) {
+        ActivityFilter filter = request.getGetClusterStatus().getActivity();
+        Grant viewer =
+                new Grant("viewer", Permission.READ, filter.getDatabasesList(), filter.getDatabasePrefixesList());
+        return checkReadiness()
+                .thenApplyAsync(
+                        checks -> {
+                            NodeActivity.Builder activity =
+                                    NodeActivity.newBuilder().addAllSamples(history.getSamples());
+                            checks.stream()
+                                    .filter(check -> !check.passed())
+                                    .forEach(check -> activity.addFailedChecks(check.name()));
+                            for (MutationOutcome outcome : MutationOutcome.values()) {
+                                activity.putMutationCounts(
+                                        Instruments.formatLabel(outcome), requestMetrics.getMutationCount(outcome));
+                            }
+                            busiestDatabases
+                                    .listBusiest(viewer::coversDatabase, ClusterReporter.BUSIEST_DATABASE_COUNT)
+                                    .forEach(rate -> activity.putCommitRates(rate.name(), rate.commitRate()));
+                            return Response.newBuilder()
+                                    .setCluster(ClusterDescriptor.newBuilder().setActivity(activity))
+                                    .build();
+                        },
+                        sampler);
     }
 
     @Override

@@ -10,32 +10,25 @@ import io.varve.server.http.HttpRoutes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The files of the status page, and the document that it polls. */
+/** The files of the status page, and the documents that it polls. */
 final class StatusPage {
-    record Report(
-            List<Readiness.Check> checks,
-            Map<String, Long> mutationCounts,
-            List<ActivityHistory.Sample> samples,
-            List<BusiestDatabases.DatabaseRate> busiestDatabases) {
-        HttpReply toReply() {
-            return HttpReply.ofJson(200, GSON.toJson(this));
-        }
-    }
-
     private static final Gson GSON = new GsonBuilder()
             .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
             .create();
 
     private StatusPage() {}
 
+    static HttpReply formatReply(Object document) {
+        return HttpReply.ofJson(200, GSON.toJson(document));
+    }
+
     /** The files contain no data and need no token, so that the page can ask for one. */
     static void addFileRoutes(HttpRoutes routes) {
         addFileRoute(routes, "/", "index.html", "text/html");
         addFileRoute(routes, "/status/style.css", "style.css", "text/css");
-        for (String name : List.of("main.js", "api.js", "chart.js", "database.js", "dom.js")) {
+        for (String name : List.of("main.js", "api.js", "chart.js", "database.js", "dom.js", "outcome.js", "view.js")) {
             addFileRoute(routes, "/status/" + name, name, "text/javascript");
         }
     }

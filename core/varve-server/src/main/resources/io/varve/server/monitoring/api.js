@@ -8,9 +8,9 @@ export function setToken(token) {
 export const hasToken = () => "Authorization" in headers;
 
 /** Throws an Error whose code is the FailureCode, if the node answered with one. */
-export async function fetchJson(path, options = {}) {
+export async function fetchJson(path, options = {}, timeoutMs = TIMEOUT_MS) {
   // Without "omit", status 401 would open the browser's own password dialog.
-  const response = await fetch(path, { ...options, headers, credentials: "omit", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const response = await fetch(path, { ...options, headers, credentials: "omit", signal: AbortSignal.timeout(timeoutMs) });
   const body = await response.json();
   if (body.failure) throw Object.assign(new Error(body.failure.message), { code: body.failure.code });
   return body;

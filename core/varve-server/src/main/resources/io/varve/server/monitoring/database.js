@@ -1,36 +1,27 @@
-import { callOperation } from "./api.js";
-import { createBadge, createElement, createLink, createNote, createTable, formatNumber, formatTime, getElement } from "./dom.js";
+import { callOperation, fetchJson } from "./api.js";
+import { createElement, createTable, formatNumber, formatTime, getElement } from "./dom.js";
+import { createViewLink } from "./view.js";
 
-const PAGE_SIZE = 10;
+const PAGE_SIZE = 25;
 
-/** Each query has its own container, so a late answer cannot replace the answer to a newer query. */
-async function showResult(id, pendingChildren) {
-  const container = createElement("div", {}, createNote("Loading."));
-  getElement(id).replaceChildren(container);
-  try {
-    container.replaceChildren(...(await pendingChildren));
-  } catch (error) {
-    container.replaceChildren(createElement("p", { className: "failure" }, `Cannot read the ${id}: ${error.message}`));
-  }
-}
+export const selectDatabase = (database) => ({ database, max_version: "", min_version: "", after_transaction: "" });
 
-export function clearResults(...ids) {
-  ids.forEach((id) => getElement(id).replaceChildren());
-}
+export const createDatabaseLink = (name) =>
+  Object.assign(createViewLink(name, selectDatabase(name)), { onclick: () => getElement("database-form").scrollIntoView() });
 
-export function showDatabase(database) {
-  if (getElement("outcome-database").value !== database) clearResults("outcome");
-  getElement("database").value = database;
-  getElement("outcome-database").value = database;
-  showResult("transactions", loadTransactions(database));
-  showResult("history", loadHistory(database));
-}
+const createLinks = (...links) => createElement("nav", {}, ...links.filter(Boolean));
 
-export function showOutcome(database, field, identity) {
-  const paragraph = loadOutcome({ database, [field]: identity }).then(([color, state, explanation]) => [
-    createElement("p", {}, createBadge(color, state), " ", explanation),
-  ]);
-  showResult("outcome", paragraph);
+export async function loadDatabases(prefix = "", after = "") {
+  const page = await fetchJson(`status/databases?${new URLSearchParams({ prefix, after })}`);
+  const rows = page.databases.map((database) => [createDatabaseLink(database.name), database.version, formatTime(database.commit_time_ms)]);
+  return [
+    page.errors.length > 0 ? createElement("p", { className: "failure" }, `The list is incomplete: ${page.errors[0]}`) : "",
+    createTable(["Database", "Version", "Last commit"], rows, "No databases."),
+    createLinks(
+      after && createViewLink("First databases", { after_database: "" }),
+      page.has_more && createViewLink("Next databases", { after_database: page.databases.at(-1).name }),
+    ),
+  ];
 }
 
 function describeDelta(delta) {
@@ -40,9 +31,18 @@ function describeDelta(delta) {
   return `${delta.table}: ${changes.join(", ").replace("_", " ")}`;
 }
 
-async function loadHistory(database, maxVersion) {
-  const { history_page: page } = await callOperation("list_history", { database, max_version: maxVersion, limit: PAGE_SIZE });
-  const rows = page.manifests.map((manifest) => [
+/** Lists the page that ends at maxVersion or starts at minVersion, or else the newest one. */
+export async function loadHistory(database, maxVersion, minVersion) {
+  const isAscending = Boolean(minVersion);
+  const { history_page: page } = await callOperation("list_history", {
+    database,
+    max_version: maxVersion,
+    min_version: minVersion,
+    oldest_first: isAscending,
+    limit: PAGE_SIZE,
+  });
+  const manifests = isAscending ? page.manifests.toReversed() : page.manifests;
+  const rows = manifests.map((manifest) => [
     manifest.version,
     formatTime(manifest.commit_time_ms),
     manifest.restored_version ? `Restored version ${manifest.restored_version}` : manifest.tables.map(describeDelta).join("; "),
@@ -50,15 +50,20 @@ async function loadHistory(database, maxVersion) {
     manifest.idempotency_key,
     manifest.message,
   ]);
-  const showOlder = () => showResult("history", loadHistory(database, String(BigInt(page.manifests.at(-1).version) - 1n)));
+  const hasNewer = rows.length > 0 && (isAscending ? page.has_more : maxVersion);
+  const hasOlder = rows.length > 0 && (isAscending ? manifests.at(-1).version !== "0" : page.has_more);
   return [
     createElement("h3", {}, "Versions"),
+    createLinks(
+      (maxVersion || minVersion) && createViewLink("Newest versions", { max_version: "", min_version: "" }),
+      hasNewer && createViewLink("Newer versions", { max_version: "", min_version: String(BigInt(manifests[0].version) + 1n) }),
+      hasOlder && createViewLink("Older versions", { min_version: "", max_version: String(BigInt(manifests.at(-1).version) - 1n) }),
+    ),
     createTable(["Version", "Committed", "Tables and blocks", "Request id", "Key", "Message"], rows, "No versions."),
-    page.has_more ? createLink("Older versions", showOlder) : "",
   ];
 }
 
-async function loadTransactions(database, afterId) {
+export async function loadTransactions(database, afterId) {
   const { transaction_page: page } = await callOperation("list_transactions", { database, after_id: afterId, limit: PAGE_SIZE });
   const rows = page.transactions.map((transaction) => [
     transaction.id,
@@ -68,46 +73,12 @@ async function loadTransactions(database, afterId) {
     formatNumber(Number(transaction.stored_bytes)),
     `${formatNumber(transaction.lease_remaining_ms / 1000)} s`,
   ]);
-  const showNext = () => showResult("transactions", loadTransactions(database, page.transactions.at(-1).id));
   return [
     createElement("h3", {}, "Open transactions"),
+    createLinks(
+      afterId && createViewLink("First transactions", { after_transaction: "" }),
+      page.has_more && createViewLink("Next transactions", { after_transaction: page.transactions.at(-1).id }),
+    ),
     createTable(["Id", "Base version", "Batches", "Blocks", "Stored bytes", "Lease remaining"], rows, "None."),
-    page.has_more ? createLink("More transactions", showNext) : "",
   ];
-}
-
-/** Returns a color, a state and an explanation. */
-async function loadOutcome(request) {
-  try {
-    return describeOutcome((await callOperation("get_outcome", request)).outcome, request.request_id);
-  } catch (error) {
-    if (error.code === "DATABASE_NOT_FOUND") return ["failure", "No such database", "Check its name. This says nothing about the job."];
-    if (error.code !== "LEDGER_EXPIRED") throw error;
-    return ["warning", "Unknown", `It may have committed. ${error.message}`];
-  }
-}
-
-function describeCommit({ receipt, undone }, isDropped, requestId) {
-  if (!receipt) return ["success", "Committed", "The request took effect."];
-  const laterChange = isDropped ? " The database was dropped since." : undone ? " A later version undid its changes." : "";
-  const commit = `Version ${receipt.version}, at ${formatTime(receipt.commit_time_ms)}.${laterChange}`;
-  if (requestId && receipt.request_id !== requestId.toLowerCase()) {
-    return ["warning", "Committed by another request", `This request had no effect. Request ${receipt.request_id || "without an id"} committed its key: ${commit}`];
-  }
-  return [laterChange ? "warning" : "success", "Committed", commit];
-}
-
-function describeOutcome({ state, response, database_dropped: isDropped }, requestId) {
-  switch (state) {
-    case "COMMITTED":
-      return describeCommit(response, isDropped, requestId);
-    case "REFUSED":
-      return ["failure", "Refused", `It had no effect. ${response.failure.code}: ${response.failure.message}`];
-    case "CANCELLED":
-      return ["failure", "Cancelled", "It had no effect, and no earlier attempt can take effect. A new call may still commit the key."];
-    case "NOT_FOUND":
-      return ["warning", "Not found", "No commit is recorded in this database. An attempt may still arrive and commit."];
-    default:
-      throw new Error(`Outcome state ${state} is unknown`);
-  }
 }

@@ -10,7 +10,6 @@ export function createElement(tag, properties, ...children) {
 
 export const createNote = (text) => createElement("p", { className: "note" }, text);
 export const createBadge = (color, text) => createElement("span", { className: `badge ${color}` }, text);
-export const createLink = (text, onclick) => createElement("button", { className: "link", onclick }, text);
 
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createNote(emptyText);
@@ -27,6 +26,21 @@ export function updateChildren(parent, children) {
     else if (!existing.isEqualNode(child)) existing.replaceWith(child);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** Each query has its own container, so a late answer cannot replace the answer to a newer query. */
+export async function showResult(id, pendingChildren) {
+  const container = createElement("div", {}, createNote("Loading."));
+  getElement(id).replaceChildren(container);
+  try {
+    container.replaceChildren(...(await pendingChildren));
+  } catch (error) {
+    container.replaceChildren(createElement("p", { className: "failure" }, `Cannot read the ${id}: ${error.message}`));
+  }
+}
+
+export function clearResults(...ids) {
+  ids.forEach((id) => getElement(id).replaceChildren());
 }
 
 export function handleSubmit(formId, handler) {

@@ -1,13 +1,19 @@
-import { callOperation, fetchJson, hasToken, setToken } from "./api.js";
+import { fetchJson, hasToken, setToken } from "./api.js";
 import { createChart } from "./chart.js";
-import { clearResults, showDatabase, showOutcome } from "./database.js";
-import { createBadge, createElement, createLink, createTable, formatNumber, getElement, handleSubmit, updateChildren } from "./dom.js";
+import { createDatabaseLink, loadDatabases, loadHistory, loadTransactions, selectDatabase } from "./database.js";
+import { clearResults, createBadge, createElement, createTable, formatNumber, getElement, handleSubmit, showResult, updateChildren } from "./dom.js";
+import { loadOutcomes } from "./outcome.js";
+import { getView, updateView } from "./view.js";
 
 const POLL_INTERVAL_MS = 1000;
+// The node waits one second for the other nodes.
+const POLL_TIMEOUT_MS = 2000;
+const VERDICT_BADGES = { HEALTHY: ["success", "Healthy"], DEGRADED: ["warning", "Degraded"], FAILING: ["failure", "Failing"] };
 const RATE_SERIES = [
   { field: "commit_rate", label: "Commits", color: "accent" },
   { field: "replay_rate", label: "Replays", color: "warning" },
-  { field: "failure_rate", label: "Failed attempts", color: "failure" },
+  { field: "refusal_rate", label: "Refused", color: "note" },
+  { field: "unavailable_rate", label: "Shed or uncertain", color: "failure" },
 ];
 const LATENCY_SERIES = [
   { field: "p50_ms", label: "Median", color: "accent" },
@@ -22,31 +28,36 @@ function createFigures(figures) {
   );
 }
 
-function renderCluster({ cluster_id: clusterId, responder_id: nodeId, nodes, shards }) {
+function createNodeBadge({ state, failed_checks: failedChecks, absent_seconds: absentSeconds }) {
+  if (state === "READY") return createBadge("success", "Ready");
+  if (state === "NOT_READY") return createBadge("warning", `Not ready: ${failedChecks.join(", ")}`);
+  return createBadge("failure", state === "GONE" ? `Gone for ${formatNumber(absentSeconds)} s` : "Unresponsive");
+}
+
+function renderCluster({ cluster_id: clusterId, node_id: nodeId, verdict, nodes, shard_count: shardCount }) {
   updateElement("identity", new Text(`Node ${nodeId} of cluster ${clusterId}`));
-  const shardsByLeader = Map.groupBy(shards, (shard) => shard.leader_id);
-  const listShards = (leaderId) => (shardsByLeader.get(leaderId) ?? []).map(({ shard }) => shard);
+  const [reason = "", ...otherReasons] = verdict.reasons;
+  const suffix = otherReasons.length > 0 ? `, and ${otherReasons.length} more` : "";
+  updateElement("verdict", createElement("span", { title: otherReasons.join("\n") }, `${reason}${suffix} `), createBadge(...VERDICT_BADGES[verdict.level]));
   const figures = {
-    "Live nodes": nodes.length,
-    Shards: shards.length,
-    "Without a leader": listShards("").length,
-    "Handovers due": shards.filter((shard) => shard.leader_id && shard.leader_id !== shard.preferred_leader_id).length,
+    "Ready nodes": nodes.filter((node) => node.state === "READY").length,
+    "Other nodes": nodes.filter((node) => node.state !== "READY").length,
+    Shards: shardCount,
+    "Without a leader": nodes.reduce((count, node) => count - node.shard_count, shardCount),
   };
   updateElement("cluster-figures", ...createFigures(figures));
   const rows = nodes
-    .toSorted((first, second) => first.address.localeCompare(second.address, "en", { numeric: true }))
+    .toSorted((first, second) => (first.state === "READY") - (second.state === "READY") || first.address.localeCompare(second.address, "en", { numeric: true }))
     .map((node) => [
       node.id === nodeId ? `${node.address} (this node)` : createElement("a", { className: "accent", href: `//${node.http_address}/` }, node.address),
       node.id,
-      listShards(node.id).join(", ") || "None",
+      createNodeBadge(node),
+      formatNumber(node.shard_count),
     ]);
-  if (shardsByLeader.has("")) rows.unshift([createBadge("failure", "No leader"), "", listShards("").join(", ")]);
-  updateElement("nodes", createTable(["Address", "Id", "Leads shards"], rows, "No nodes."));
+  updateElement("nodes", createTable(["Address", "Id", "State", "Shards led"], rows, "No nodes."));
 }
 
-function renderReport({ checks, mutation_counts: counts, samples, busiest_databases: databases }) {
-  const failedChecks = checks.filter((check) => !check.passed).map((check) => check.name).join(", ");
-  updateElement("readiness", failedChecks ? createBadge("failure", `Not ready: ${failedChecks}`) : createBadge("success", "Ready"));
+function renderActivity({ mutation_counts: counts, samples, busiest_databases: databases }) {
   const figures = {
     Applied: counts.applied,
     Replayed: counts.replayed,
@@ -58,10 +69,7 @@ function renderReport({ checks, mutation_counts: counts, samples, busiest_databa
   updateElement("rate-chart", ...createChart(samples, RATE_SERIES));
   updateElement("latency-chart", ...createChart(samples, LATENCY_SERIES));
   const rows = databases.map(({ name, commit_rate: rate }) => [
-    createLink(name, () => {
-      showDatabase(name);
-      getElement("database-form").scrollIntoView();
-    }),
+    createDatabaseLink(name),
     formatNumber(rate),
     createElement("progress", { value: rate / databases[0].commit_rate }),
   ]);
@@ -71,7 +79,7 @@ function renderReport({ checks, mutation_counts: counts, samples, busiest_databa
 function showError(message) {
   Object.assign(getElement("error"), { textContent: message, hidden: !message });
   getElement("dashboard").classList.toggle("stale", Boolean(message));
-  if (message) updateElement("readiness");
+  if (message) updateElement("verdict");
 }
 
 function setLoginVisible(isVisible) {
@@ -79,23 +87,50 @@ function setLoginVisible(isVisible) {
   getElement("dashboard").hidden = isVisible;
 }
 
+function renderView() {
+  const view = getView();
+  getElement("search").value = view.search ?? "";
+  getElement("database").value = view.database ?? "";
+  getElement("outcome-database").value = view.outcome_database ?? view.database ?? "";
+  getElement("outcome-field").value = view.field ?? "idempotency_key";
+  getElement("outcome-identity").value = view.identity ?? "";
+  clearResults("outcome", "transactions", "history");
+  showResult("databases", loadDatabases(view.search, view.after_database));
+  if (view.database) {
+    showResult("transactions", loadTransactions(view.database, view.after_transaction));
+    showResult("history", loadHistory(view.database, view.max_version, view.min_version));
+  }
+  if (view.identity) showResult("outcome", loadOutcomes(getElement("outcome-database").value, getElement("outcome-field").value, view.identity));
+}
+
+async function refreshTransactions() {
+  const container = getElement("transactions").firstChild;
+  if (!container) return;
+  const { database, after_transaction: afterId } = getView();
+  const describeError = (error) => [createElement("p", { className: "failure" }, `Cannot read the transactions: ${error.message}`)];
+  updateChildren(container, await loadTransactions(database, afterId).catch(describeError));
+}
+
 /** The next token may have fewer permissions. */
 function clearSession() {
-  clearResults("outcome", "transactions", "history", "busiest");
-  getElement("outcome-form").reset();
-  getElement("database-form").reset();
+  clearResults("outcome", "transactions", "history", "busiest", "databases");
+  document.querySelectorAll("main form").forEach((form) => form.reset());
+  history.replaceState(null, "", "#");
 }
 
 async function pollStatus() {
+  const wasSignedIn = !getElement("dashboard").hidden;
   try {
-    const [report, { cluster }] = await Promise.all([fetchJson("status/report"), callOperation("get_cluster_status", {})]);
-    renderCluster(cluster);
-    renderReport(report);
+    const report = await fetchJson("status/report", {}, POLL_TIMEOUT_MS);
+    renderCluster(report);
+    renderActivity(report);
     setLoginVisible(false);
     showError("");
+    if (wasSignedIn) refreshTransactions();
+    else renderView();
   } catch (error) {
     if (error.code === "UNAUTHENTICATED") {
-      clearSession();
+      if (wasSignedIn) clearSession();
       setLoginVisible(true);
       showError(hasToken() ? "The node refused the token." : "");
       return;
@@ -111,10 +146,12 @@ handleSubmit("login-form", () => {
   getElement("login").hidden = true;
   pollStatus();
 });
-handleSubmit("database-form", () => showDatabase(getElement("database").value));
+handleSubmit("search-form", () => updateView({ search: getElement("search").value, after_database: "" }));
+handleSubmit("database-form", () => updateView(selectDatabase(getElement("database").value)));
 handleSubmit("outcome-form", () =>
-  showOutcome(getElement("outcome-database").value, getElement("outcome-field").value, getElement("outcome-identity").value),
+  updateView({ outcome_database: getElement("outcome-database").value, field: getElement("outcome-field").value, identity: getElement("outcome-identity").value }),
 );
+addEventListener("hashchange", renderView);
 // An answer beside a changed query would look like the answer to that query.
 getElement("outcome-form").addEventListener("input", () => clearResults("outcome"));
 getElement("database-form").addEventListener("input", () => clearResults("transactions", "history"));

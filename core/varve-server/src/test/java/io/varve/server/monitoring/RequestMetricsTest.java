@@ -96,14 +96,16 @@ class RequestMetricsTest {
         for (int millis = 1; millis <= 100; millis++) {
             metrics.onResponse(COMMIT, RECEIPT, TimeUnit.MILLISECONDS.toNanos(millis));
         }
-        history.finishInterval(2000, 2);
-        history.finishInterval(3000, 1);
+        history.finishInterval(2);
+        history.finishInterval(1);
 
-        ActivityHistory.Sample first = history.getSamples().get(0);
+        List<ChartSample> samples =
+                ChartSample.mergeHistories(List.of(history.getSamples()), metrics.getCommitBuckets(), 3000);
+        ChartSample first = samples.get(0);
         assertThat(first.commitRate()).isEqualTo(50);
         assertThat(first.p50Ms()).isCloseTo(50, withinPercentage(2));
         assertThat(first.p99Ms()).isCloseTo(99, withinPercentage(2));
-        assertThat(history.getSamples().get(1)).isEqualTo(new ActivityHistory.Sample(3000, 0, 0, 0, null, null));
+        assertThat(samples.get(1)).isEqualTo(new ChartSample(3000, 0, 0, 0, 0, null, null));
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.varve.server.security.GrantsFile;
 import io.varve.server.security.Permission;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
@@ -35,7 +36,7 @@ class StatusPageTest {
             try (VarveClient client = cluster.connectClient(node)) {
                 for (String name : List.of("other-tenant", NAME)) {
                     client.createDatabase(name);
-                    for (int version = 1; version <= 12; version++) {
+                    for (int version = 1; version <= 27; version++) {
                         client.getDatabase(name)
                                 .newCommit()
                                 .addBlock(MARKUP, CONTENT)
@@ -61,7 +62,7 @@ class StatusPageTest {
 
             node.close();
             browser.waitForText("#error", "out of date");
-            assertThat(browser.findElement("#readiness").getText()).isEmpty();
+            assertThat(browser.findElement("#verdict").getText()).isEmpty();
         }
     }
 
@@ -99,28 +100,81 @@ class StatusPageTest {
         }
     }
 
+    @Test
+    @Tag("slow")
+    void anyNodeShowsTheActivityAndHealthOfTheWholeCluster(@TempDir Path directory) throws Exception {
+        try (Browser browser = Browser.start(directory);
+                MonitoredCluster cluster = new MonitoredCluster(directory)) {
+            NodeServer otherNode = cluster.startNode(EngineOptions.DEFAULT);
+            NodeServer node;
+            try (VarveClient client = cluster.connectClient(otherNode)) {
+                for (int index = 10; index < 35; index++) {
+                    client.createDatabase("acme/" + index);
+                }
+                client.createDatabase("acme/1");
+                client.getDatabase("acme/12")
+                        .newCommit()
+                        .addBlock("events", CONTENT)
+                        .commit();
+                node = cluster.startNode(EngineOptions.DEFAULT);
+            }
+            browser.driver().get("http://" + node.getHttpAddress() + "/");
+            browser.waitForText("#login", "requires a token");
+            browser.submitText("#token", MonitoredCluster.TENANT_TOKEN.getSecret());
+            browser.waitForText("#node-figures", "Applied\n27");
+
+            assertThat(browser.waitForText("#databases", "acme/28")).doesNotContain("acme/29");
+            browser.driver().findElement(By.linkText("Next databases")).click();
+            assertThat(browser.waitForText("#databases", "acme/29"))
+                    .contains("acme/34")
+                    .doesNotContain("acme/28", "Next");
+            browser.submitText("#search", "acme/1");
+            assertThat(browser.waitForText("#databases", "acme/19"))
+                    .contains("acme/1 ")
+                    .doesNotContain("acme/20");
+
+            browser.waitForText("#verdict", "Healthy");
+            otherNode.close();
+            browser.waitForText("#verdict", otherNode.getAddress() + " failed or was stopped Degraded");
+            browser.waitForText("#nodes", "Gone for");
+            cluster.setStoreFailing(true);
+            assertThat(browser.waitForText("#verdict", "cannot write to the store"))
+                    .contains("Failing");
+            cluster.setStoreFailing(false);
+        }
+    }
+
     private static void checkSignIn(Browser browser, NodeServer node) throws Exception {
         browser.driver().get("http://" + node.getHttpAddress() + "/");
         browser.waitForText("#login", "requires a token");
         browser.submitText("#token", "incorrect");
         browser.waitForText("#error", "refused the token");
         browser.submitText("#token", MonitoredCluster.TENANT_TOKEN.getSecret());
-        browser.waitForText("#readiness", "Ready");
-        assertThat(browser.waitForText("#nodes", "0, 1, 2, 3")).contains(node.getAddress() + " (this node)");
+        browser.waitForText("#verdict", "Healthy");
+        assertThat(browser.waitForText("#nodes", "Ready 4")).contains(node.getAddress() + " (this node)");
     }
 
     private static void checkDatabase(Browser browser, Database database) throws Exception {
         try (Transaction transaction = database.beginTransaction()) {
             assertThat(browser.waitForText("#busiest", NAME)).doesNotContain("other-tenant");
-            browser.findElement("#busiest button").click();
+            browser.findElement("#busiest a").click();
             browser.waitForText("#transactions", transaction.getId());
         }
-        assertThat(browser.waitForText("#history", "job-12"))
+        assertThat(browser.waitForText("#history", "job-27"))
                 .contains(MARKUP + ": +1")
-                .doesNotContain("job-2");
+                .doesNotContain("job-2 ");
         assertThat(browser.driver().findElements(By.tagName("img"))).isEmpty();
-        browser.findElement("#history button").click();
-        assertThat(browser.waitForText("#history", "job-2")).doesNotContain("job-3");
+        browser.waitForText("#transactions", "None.");
+        browser.driver().findElement(By.linkText("Older versions")).click();
+        assertThat(browser.waitForText("#history", "job-2 ")).doesNotContain("job-3");
+
+        browser.driver().navigate().refresh();
+        browser.waitForText("#login", "requires a token");
+        browser.submitText("#token", MonitoredCluster.TENANT_TOKEN.getSecret());
+        browser.waitForText("#history", "job-2 ");
+        browser.driver().findElement(By.linkText("Newer versions")).click();
+        assertThat(browser.waitForText("#history", "job-27")).contains("job-3 ");
+        assertThat(browser.waitForText("#databases", NAME)).doesNotContain("other-tenant");
     }
 
     private static void checkOutcomes(Browser browser, Database database) throws Exception {
@@ -135,6 +189,10 @@ class StatusPageTest {
 
         browser.submitText("#outcome-identity", "job-7");
         browser.waitForText("#outcome", "Committed Version 7,");
+        browser.submitText("#outcome-identity", "job-8 ");
+        browser.waitForText("#outcome", "As the key \"job-8\": Committed Version 8,");
+        browser.submitText("#outcome-identity", refusedId.toString());
+        browser.waitForText("#outcome", "As a request id: Refused");
         browser.submitText("#outcome-identity", "unused");
         browser.waitForText("#outcome", "Not found");
         browser.submitText("#outcome-identity", "refused");
@@ -153,7 +211,7 @@ class StatusPageTest {
         assertThat(browser.waitForText("#outcome", "Committed by another request"))
                 .contains(committedId.toString());
         browser.submitText("#outcome-identity", committedId.toString());
-        browser.waitForText("#outcome", "Committed Version 13,");
+        browser.waitForText("#outcome", "Committed Version 28,");
 
         browser.findElement("#outcome-database").sendKeys("-misspelled");
         assertThat(browser.findElement("#outcome").getText()).isEmpty();
