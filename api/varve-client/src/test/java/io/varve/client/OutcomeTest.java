@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.varve.client.ScriptedCluster.LEADER;
 import static io.varve.client.ScriptedCluster.markReplayed;
 import static io.varve.client.ScriptedCluster.newFailure;
@@ -86,8 +88,46 @@ class OutcomeTest {
         assertThat(client.getCounters().uncertainCount()).isEqualTo(3);
     }
 
-    @Test
-    void treatsUnansweredAttemptAsUncertain() {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void resolvesIdentityOfCommitThatWasOnlyShed(boolean hasKey) {
+ RequestId savedId = RequestId.generate();
+ cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
+ cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.CANCELLED, Response.getDefaultInstance()));
+
+ Throwable error = cluster.awaitFailure((hasKey ? commit.idempotencyKey("job") : commit).requestId(savedId).commitAsync());
+
+ assertThat(error).isInstanceOf(UnavailableException.class).hasMessageContaining("Over quota");
+ assertThat(cluster.getTimeMillis()).isBetween(52_000L, 53_000L);
+ Request resolve = cluster.getAttempts(RESOLVE).get(0).request();
+ assertThat(resolve.getIdempotencyKey()).isEqualTo(hasKey ? "job" : "");
+ assertThat(resolve.getRequestId().equals(savedId.toString())).isEqualTo(!hasKey);
+}
+
+@Test
+void shedCommitReturnsTheCommitOfAnEarlierRun() {
+ cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
+ cluster.script(RESOLVE, attempt -> {
+  cluster.reply(attempt, newOutcome(OutcomeReport.State.COMMITTED, newReceipt(7)));
+  cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"), markReplayed(newReceipt(7)));
+ });
+
+ assertThat(cluster.environment.await(commit.idempotencyKey("job").commitAsync()).version()).isEqualTo(7);
+}
+
+@Test
+void resolvesManyShedCommitsAFewAtATime() {
+ cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
+ List<CompletableFuture<CommitResult>> commits = IntStream.range(0, 2000).mapToObj(index -> database.newCommit().idempotencyKey("job" + index).commitAsync()).toList();
+ cluster.environment.runFor(Duration.ofSeconds(53));
+ assertThat(cluster.getAttempts(RESOLVE)).hasSize(128);
+
+ cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.CANCELLED, Response.getDefaultInstance()));
+
+ assertThat(commits).allMatch(result -> cluster.awaitFailure(result) instanceof UnavailableException);
+}
+
+@Test void treatsUnansweredAttemptAsUncertain() {
         cluster.unresponsiveNodes.add(LEADER);
         cluster.respond(COMMIT, newFailure(FailureCode.PERMISSION_DENIED));
 

@@ -1,5 +1,6 @@
 package io.varve.server;
 
+import io.varve.protocol.runtime.ConcurrencyLimiter;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.MemoryPool;
@@ -33,7 +34,18 @@ import java.util.stream.IntStream;
 public final class StoreReader implements RequestHandler, AutoCloseable {
     private static final int MAX_STARTUP_ATTEMPT_COUNT = 4;
 
-    /** A shard that never takes over has no events. */
+    /** Each holds a connection, and the workers of a host share its ports. */
+static final int MAX_STORE_REQUEST_COUNT = 256;
+
+/** Further reads wait before they have cost anything, and are dropped at their timeout. */
+private static final int MAX_RUNNING_READ_COUNT = MAX_STORE_REQUEST_COUNT;
+
+/** Exceeds the read-ahead of a scan. */
+private static final int MAX_WAITING_READ_COUNT = 16_384;
+
+private static final Response SHED_RESPONSE = Failures.newOverloadResponse("The store reader gets more reads than it can serve");
+
+/** A shard that never takes over has no events. */
     private static final ShardListener NO_LISTENER = new ShardListener() {
         @Override
         public void onUpdate(ByteString update) {}
@@ -46,11 +58,13 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
     private final StoreClient store;
     private final List<Shard> shards;
     private final BlockReader blockReader;
+private final ConcurrencyLimiter readLimiter;
 
     private StoreReader(ObjectStore objectStore, SystemEnvironment environment, ClusterIdentity identity) {
         this.environment = environment;
-        NodeOptions options = NodeOptions.DEFAULT;
-        store = new StoreClient(objectStore, identity.format(), environment);
+        readLimiter = new ConcurrencyLimiter(MAX_RUNNING_READ_COUNT, environment.newEventLoop());
+NodeOptions options = NodeOptions.DEFAULT;
+        store = new StoreClient(new LimitedReadStore(objectStore, new ConcurrencyLimiter(MAX_STORE_REQUEST_COUNT, environment.newEventLoop())), identity.format(), environment);
         ShardContext context = new ShardContext(
                 store, new IndexCache(options.indexCacheBytes(), environment), options.engineOptions(), "", "");
         shards = IntStream.range(0, identity.shardCount())
@@ -106,7 +120,15 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                     FailureCode.PERMISSION_DENIED,
                     "Operation " + request.getOperationCase() + " requires a node; a store reader is read-only");
         }
-        Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
+        // A watch mostly waits, without a connection.
+if (request.hasWatch()) { return startRead(shard, request); }
+if (readLimiter.countWaitingTasks() >= MAX_WAITING_READ_COUNT) { return CompletableFuture.completedFuture(SHED_RESPONSE); }
+long deadlineNanos = environment.nanoTime() + Requests.getTimeoutNanos(request);
+return readLimiter.submit(() -> environment.nanoTime() - deadlineNanos < 0 ? startRead(shard, request) : CompletableFuture.completedFuture(SHED_RESPONSE));
+}
+
+private CompletableFuture<Response> startRead(int shard, Request request) {
+Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
         return blockReader.resolveRead(shard, request, read.get(), read);
     }
 

@@ -1,5 +1,10 @@
 package io.varve.server;
 
+import com.google.common.primitives.Longs;
+import io.varve.protocol.runtime.Futures;
+import java.util.concurrent.TimeUnit;
+import java.util.Random;
+import io.varve.client.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,7 +78,29 @@ class NodeServerTest {
     }
 
     @Test
-    void readerOpensAfterBriefOutage() {
+void readerBoundsItsConcurrentStoreRequests() {
+ int blockCount = 4 * StoreReader.MAX_STORE_REQUEST_COUNT;
+ try (NodeServer server = startServer(1); VarveClient client = VarveClient.connect(server.getAddress())) {
+  client.createDatabase("acme");
+  Random random = new Random(1);
+  Futures.collectResults(IntStream.range(0, blockCount).mapToObj(index -> client.getDatabase("acme").newCommit().addBlock("events", Longs.toByteArray(random.nextLong())).commitAsync()).toList()).join();
+ }
+ AtomicInteger pendingCount = new AtomicInteger();
+ AtomicInteger maxPendingCount = new AtomicInteger();
+ ObjectStore slowStore = Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
+  maxPendingCount.accumulateAndGet(pendingCount.incrementAndGet(), Math::max);
+  return ((CompletableFuture<?>) method.invoke(store, arguments)).whenCompleteAsync((result, error) -> pendingCount.decrementAndGet(), CompletableFuture.delayedExecutor(30, TimeUnit.MILLISECONDS));
+ });
+
+ try (StoreReader reader = StoreReader.open(slowStore); VarveClient client = VarveClient.connect(reader)) {
+  Snapshot snapshot = client.getDatabase("acme").getSnapshot();
+  assertThat(Futures.collectResults(IntStream.rangeClosed(1, blockCount).mapToObj(id -> snapshot.readBlockAsync("events", id)).toList()).join()).allMatch(block -> block.length == Long.BYTES);
+ }
+
+ assertThat(maxPendingCount).hasValueLessThanOrEqualTo(StoreReader.MAX_STORE_REQUEST_COUNT);
+}
+
+@Test void readerOpensAfterBriefOutage() {
         startServer(1).close();
         AtomicInteger requestCount = new AtomicInteger();
         ObjectStore recovering = Reflection.newProxy(

@@ -33,7 +33,7 @@ public final class OperationFactory {
             @Nullable RequestHandler readFallback) {}
 
     /** A node never sheds a resolve, so without a limit the resolves of shed commits would displace the other commits. */
-    private static final int MAX_SHED_RESOLVE_COUNT = 16;
+    private static final int MAX_SHED_RESOLVE_COUNT = 128;
 
     private final CallContext context;
     private final LogPositionFetcher logPositionFetcher;

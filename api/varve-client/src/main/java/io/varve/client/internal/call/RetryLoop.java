@@ -24,11 +24,7 @@ final class RetryLoop implements Operation, Window.Sender {
     /** The time for which a replayed result waits for the original, which an attempt on another node may be about to get. */
     private static final long REPLAY_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /**
-     * A shed mutation ends when its timeout divided by this remains. A later attempt would risk an uncertain outcome, and
-     * the resolve of a key needs the time.
-     */
-    private static final int SHED_MARGIN_DIVISOR = 8;
+    
 
     private static final int MAX_INTERNAL_FAILURES = 5;
 
@@ -36,7 +32,7 @@ final class RetryLoop implements Operation, Window.Sender {
     private final Request request;
     private final long deadlineNanos;
     private final boolean isEvictable;
-    private final long shedDeadlineNanos;
+    
     private final CompletableFuture<Response> response = new CompletableFuture<>();
 
     @GuardedBy("this")
@@ -80,10 +76,7 @@ final class RetryLoop implements Operation, Window.Sender {
         this.request = request;
         this.deadlineNanos = deadlineNanos;
         this.isEvictable = isEvictable;
-        long marginStartNanos = deadlineNanos - context.options().timeout().toNanos() / SHED_MARGIN_DIVISOR;
-        boolean hasMargin = Requests.getKind(request) == Requests.Kind.MUTATION
-                && context.deadlines().getTimeNanos() < marginStartNanos;
-        shedDeadlineNanos = hasMargin ? marginStartNanos : deadlineNanos;
+        
         scheduler = new AttemptScheduler(context, request, deadlineNanos, this);
     }
 
@@ -178,7 +171,7 @@ final class RetryLoop implements Operation, Window.Sender {
             return deadlineNanos;
         }
         return Math.min(
-                context.applyConnectTimeout(deadlineNanos), scheduler.isShed() ? shedDeadlineNanos : deadlineNanos);
+                context.applyConnectTimeout(deadlineNanos), scheduler.computeSendDeadline());
     }
 
     @GuardedBy("this")

@@ -26,7 +26,10 @@ public final class NodeState {
     /** Most reads are answered from memory, so their mean says little about one that needs the store. */
     private static final long MIN_READ_LOSS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final String address;
+    /** A node that answers again after a connection failure may be a new process, which is slow for about this long. */
+private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+private final String address;
     private final LatencyEstimator mutationLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
     private final LatencyEstimator uploadLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
     private final LatencyEstimator readLatency = new LatencyEstimator(MIN_READ_LOSS_TIMEOUT_NANOS);
@@ -34,6 +37,8 @@ public final class NodeState {
     private volatile boolean isSuspected;
     private volatile long lastReplyNanos = -1;
     private volatile long unreachableFromNanos;
+private volatile boolean isDisconnected;
+private volatile long warmFromNanos;
     /** The latency of the last answered probe, or of a later request that was faster. It includes the link's queues. */
     private volatile long roundTripNanos;
 
@@ -61,7 +66,9 @@ public final class NodeState {
         return isSuspected;
     }
 
-    boolean isUnreachable(long nowNanos) {
+    boolean isWarm(long nowNanos) { return nowNanos >= warmFromNanos; }
+
+boolean isUnreachable(long nowNanos) {
         return isSuspected && nowNanos >= unreachableFromNanos;
     }
 
@@ -77,14 +84,15 @@ public final class NodeState {
         if (isProbe || nowNanos - sendNanos < roundTripNanos) {
             roundTripNanos = nowNanos - sendNanos;
         }
-        if (lastReplyNanos != nowNanos || isSuspected) {
+        if (isDisconnected) { isDisconnected = false; warmFromNanos = nowNanos + WARM_UP_NANOS; }
+if (lastReplyNanos != nowNanos || isSuspected) {
             lastReplyNanos = nowNanos;
             isSuspected = false;
         }
     }
 
     void recordConnectionFailure() {
-        unreachableFromNanos = 0;
+        unreachableFromNanos = 0; isDisconnected = true;
         isSuspected = true;
     }
 

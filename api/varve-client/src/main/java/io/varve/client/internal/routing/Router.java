@@ -106,17 +106,20 @@ public final class Router {
         return !leader.isUnreachable(deadlines.getTimeNanos()) && Requests.countBlockBytes(request) > 0;
     }
 
-    /** Returns the first usable node after {@code failedNode} in cyclic order. */
+    /** Returns the first usable node after {@code failedNode} in cyclic order. One that has just restarted comes last. */
     private NodeState selectNextNode(@Nullable NodeState failedNode, @Nullable NodeState excludedNode) {
         List<NodeState> nodes = shardMap.getNodes();
         int startIndex = failedNode == null ? 0 : nodes.indexOf(failedNode) + 1;
-        for (int offset = 0; offset < nodes.size(); offset++) {
-            NodeState node = nodes.get((startIndex + offset) % nodes.size());
-            if (node != excludedNode && checkUsable(node)) {
-                return node == failedNode && excludedNode != null && !excludedNode.isSuspected() ? excludedNode : node;
-            }
-        }
-        return nodes.get(startIndex % nodes.size());
+        NodeState selected = null;
+for (int offset = 0; offset < nodes.size(); offset++) {
+ NodeState node = nodes.get((startIndex + offset) % nodes.size());
+ if (node != excludedNode && checkUsable(node)) {
+   if (node != failedNode && node.isWarm(deadlines.getTimeNanos())) { return node; }
+   selected = selected == null ? node : selected;
+ }
+}
+if (selected == null) { return nodes.get(startIndex % nodes.size()); }
+return selected == failedNode && excludedNode != null && !excludedNode.isSuspected() ? excludedNode : selected;
     }
 
     /** Returns how long ago a usable leader replaced the one in {@code selection}, or -1 if none has. */
