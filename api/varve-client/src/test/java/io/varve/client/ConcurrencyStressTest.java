@@ -1,41 +1,35 @@
 package io.varve.client;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.varve.client.internal.call.MutationOperation;
-import io.varve.protocol.v1.Commit;
-import java.util.Queue;
-import java.util.concurrent.atomic.AtomicReference;
-import io.varve.protocol.v1.Request;
-import java.util.concurrent.Executor;
-import io.varve.client.internal.routing.Router;
-import io.varve.protocol.RequestId;
-import io.varve.protocol.v1.Response;
-import org.junit.jupiter.api.Tag;
-import io.varve.client.internal.call.OperationFactory;
-import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import io.varve.protocol.v1.FailureCode;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.varve.protocol.runtime.Cancellable;
-import io.varve.protocol.runtime.EventLoop;
-import java.time.Duration;
-import io.varve.protocol.v1.OutcomeClass;
-import io.varve.client.internal.flow.DeadlineQueue;
-import io.varve.protocol.runtime.Environment;
-import java.util.function.Consumer;
-import io.varve.protocol.v1.ClusterDescriptor;
-import io.varve.client.internal.routing.InProcessTransport;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.varve.protocol.Failures;
-import java.util.concurrent.atomic.AtomicLong;
 import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.client.internal.call.MutationOperation;
+import io.varve.client.internal.call.OperationFactory;
+import io.varve.client.internal.flow.DeadlineQueue;
+import io.varve.client.internal.routing.InProcessTransport;
+import io.varve.client.internal.routing.Router;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import org.jetbrains.lincheck.datastructures.Operation;
 import org.jetbrains.lincheck.datastructures.StressOptions;
 import org.jetbrains.lincheck.datastructures.Validate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** Lincheck runs random sequences of the operations below on several threads, and validates the client after each. */
 @Tag("slow")
@@ -53,59 +47,98 @@ public class ConcurrencyStressTest {
     public ConcurrencyStressTest() {
         Duration timeout = Duration.ofSeconds(60);
         operations = new OperationFactory(
-                new OperationFactory.Options(List.of("node:1"), timeout, timeout, Long.MAX_VALUE, null), environment, new InProcessTransport(this::handleRequest));
+                new OperationFactory.Options(List.of("node:1"), timeout, timeout, Long.MAX_VALUE, null),
+                environment,
+                new InProcessTransport(this::handleRequest));
         operations.startRead(Router.STATUS_REQUEST);
         // The scenarios start with a full window and waiting calls.
         startCommit();
         shedAttempt();
-        for (int count = 0; count < 5; count++) { startCommit(); }
+        for (int count = 0; count < 5; count++) {
+            startCommit();
+        }
     }
 
     @Test
     void everyCallEndsAndOnlyUnadmittedCallsAreRejected() {
-        new StressOptions().threads(3).actorsBefore(0).actorsPerThread(3).actorsAfter(0).iterations(60).invocationsPerIteration(1000).minimizeFailedScenario(false).check(getClass());
+        new StressOptions()
+                .threads(3)
+                .actorsBefore(0)
+                .actorsPerThread(3)
+                .actorsAfter(0)
+                .iterations(60)
+                .invocationsPerIteration(1000)
+                .minimizeFailedScenario(false)
+                .check(getClass());
     }
 
     @Operation
     public final void startCommit() {
-        commits.add(operations.startMutation(Request.newBuilder().setDatabase("acme").setCommit(Commit.getDefaultInstance()), null));
+        commits.add(operations.startMutation(
+                Request.newBuilder().setDatabase("acme").setCommit(Commit.getDefaultInstance()), null));
     }
 
     @Operation
-    public final void shedAttempt() { answerAttempt(SHED); }
+    public final void shedAttempt() {
+        answerAttempt(SHED);
+    }
 
     @Operation
-    public void acknowledgeAttempt() { answerAttempt(ScriptedCluster.newReceipt(1)); }
+    public void acknowledgeAttempt() {
+        answerAttempt(ScriptedCluster.newReceipt(1));
+    }
 
     @Operation
-    public void abortWaitingCall() { commits.stream().skip(4).limit(1).forEach(commit -> commit.abort("Cancelled")); }
+    public void abortWaitingCall() {
+        commits.stream().skip(4).limit(1).forEach(commit -> commit.abort("Cancelled"));
+    }
 
     @Operation(nonParallelGroup = "event loop")
-    public void runTick() { environment.runTick(); }
+    public void runTick() {
+        environment.runTick();
+    }
 
     @Operation(runOnce = true)
-    public void closeClient() { operations.close(); }
+    public void closeClient() {
+        operations.close();
+    }
 
     /** A lost timer, wake-up or permit leaves a call pending. */
     @Validate
     public void validateOutcomes() {
-        for (int count = 0; count < MAX_DRAIN_TICK_COUNT && !operations.isClosed(); count++) { acknowledgeAttempt(); runTick(); }
+        for (int count = 0; count < MAX_DRAIN_TICK_COUNT && !operations.isClosed(); count++) {
+            acknowledgeAttempt();
+            runTick();
+        }
         for (MutationOperation commit : commits) {
             checkState(commit.getResponse().isDone(), "A call is still pending");
-            boolean isRejected = commit.getResponse().join().getFailure().getOutcomeClass() == OutcomeClass.NOT_ADMITTED;
-            boolean mayBeAdmitted = attempts.stream().anyMatch(attempt -> attempt.requestId().equals(commit.getRequest().getRequestId()) && !SHED.equals(attempt.response().getNow(null)));
+            boolean isRejected =
+                    commit.getResponse().join().getFailure().getOutcomeClass() == OutcomeClass.NOT_ADMITTED;
+            boolean mayBeAdmitted = attempts.stream()
+                    .anyMatch(attempt ->
+                            attempt.requestId().equals(commit.getRequest().getRequestId())
+                                    && !SHED.equals(attempt.response().getNow(null)));
             checkState(!(isRejected && mayBeAdmitted), "A rejected call has an attempt that was not shed");
         }
     }
 
     private void answerAttempt(Response response) {
-        for (Attempt attempt : attempts) { if (attempt.response().complete(response)) { return; } }
+        for (Attempt attempt : attempts) {
+            if (attempt.response().complete(response)) {
+                return;
+            }
+        }
     }
 
     private CompletableFuture<Response> handleRequest(Request request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        if (request.hasCommit()) { attempts.add(new Attempt(request.getRequestId(), response)); }
-        else { response.complete(Response.newBuilder().setCluster(ClusterDescriptor.getDefaultInstance()).build()); }
+        if (request.hasCommit()) {
+            attempts.add(new Attempt(request.getRequestId(), response));
+        } else {
+            response.complete(Response.newBuilder()
+                    .setCluster(ClusterDescriptor.getDefaultInstance())
+                    .build());
+        }
         return response;
     }
 
@@ -116,21 +149,45 @@ public class ConcurrencyStressTest {
 
         void runTick() {
             timeNanos.addAndGet(DeadlineQueue.TICK_NANOS);
-            for (int count = tasks.size(); count > 0; count--) { tasks.remove().run(); }
+            for (int count = tasks.size(); count > 0; count--) {
+                tasks.remove().run();
+            }
         }
 
-@Override public void execute(Runnable task) { tasks.add(task); }
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
 
-        @Override public Cancellable schedule(long delayNanos, Runnable task) { tasks.add(task); return () -> tasks.remove(task); }
+        @Override
+        public Cancellable schedule(long delayNanos, Runnable task) {
+            tasks.add(task);
+            return () -> tasks.remove(task);
+        }
 
-        @Override public long nanoTime() { return timeNanos.get(); }
+        @Override
+        public long nanoTime() {
+            return timeNanos.get();
+        }
 
-        @Override public long currentTimeMillis() { return System.currentTimeMillis(); }
+        @Override
+        public long currentTimeMillis() {
+            return System.currentTimeMillis();
+        }
 
-        @Override public RandomGenerator getRandom() { return ThreadLocalRandom.current(); }
+        @Override
+        public RandomGenerator getRandom() {
+            return ThreadLocalRandom.current();
+        }
 
-        @Override public EventLoop newEventLoop() { return this; }
+        @Override
+        public EventLoop newEventLoop() {
+            return this;
+        }
 
-        @Override public Executor getBackgroundExecutor() { return this; }
+        @Override
+        public Executor getBackgroundExecutor() {
+            return this;
+        }
     }
 }

@@ -108,19 +108,20 @@ class FailoverTest {
     }
 
     @Test
-void avoidsRestartedFirstEndpointWhileItWarmsUp() {
- cluster.respond(GET_SNAPSHOT, SNAPSHOT);
- cluster.respond(Request.OperationCase.READ_BLOCK, newFailure(FailureCode.BLOCK_NOT_FOUND));
- Snapshot snapshot = environment.await(database.getSnapshotAsync());
- cluster.deadNodes.add(LOCAL);
- readBlocks(snapshot, 1);
- cluster.deadNodes.clear();
+    void avoidsRestartedFirstEndpointWhileItWarmsUp() {
+        cluster.respond(GET_SNAPSHOT, SNAPSHOT);
+        cluster.respond(Request.OperationCase.READ_BLOCK, newFailure(FailureCode.BLOCK_NOT_FOUND));
+        Snapshot snapshot = environment.await(database.getSnapshotAsync());
+        cluster.deadNodes.add(LOCAL);
+        readBlocks(snapshot, 1);
+        cluster.deadNodes.clear();
 
- assertThat(readBlocks(snapshot, 9)).containsOnly(LEADER);
- assertThat(readBlocks(snapshot, 3)).endsWith(LOCAL);
-}
+        assertThat(readBlocks(snapshot, 9)).containsOnly(LEADER);
+        assertThat(readBlocks(snapshot, 3)).endsWith(LOCAL);
+    }
 
-@Test void followsLeaderHint() {
+    @Test
+    void followsLeaderHint() {
         cluster.respond(
                 COMMIT, newReceipt(1).toBuilder().setLeaderAddress("new:1").build());
 
@@ -332,13 +333,18 @@ void avoidsRestartedFirstEndpointWhileItWarmsUp() {
     }
 
     /** Returns the addresses that got the reads. */
-private List<String> readBlocks(Snapshot snapshot, int seconds) {
- cluster.attempts.clear();
- for (int index = 0; index < 100 * seconds; index++) { snapshot.readBlockAsync("events", 1); environment.runFor(Duration.ofMillis(10)); }
- return cluster.getAttempts(Request.OperationCase.READ_BLOCK).stream().map(Attempt::address).toList();
-}
+    private List<String> readBlocks(Snapshot snapshot, int seconds) {
+        cluster.attempts.clear();
+        for (int index = 0; index < 100 * seconds; index++) {
+            snapshot.readBlockAsync("events", 1);
+            environment.runFor(Duration.ofMillis(10));
+        }
+        return cluster.getAttempts(Request.OperationCase.READ_BLOCK).stream()
+                .map(Attempt::address)
+                .toList();
+    }
 
-private CompletableFuture<List<CommitResult>> startCommits(int count) {
+    private CompletableFuture<List<CommitResult>> startCommits(int count) {
         return Futures.collectResults(IntStream.range(0, count)
                 .mapToObj(index -> database.newCommit().commitAsync())
                 .toList());

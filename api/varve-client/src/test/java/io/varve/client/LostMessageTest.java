@@ -1,25 +1,27 @@
 package io.varve.client;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import io.varve.protocol.runtime.Futures;
-import java.util.ArrayList;
-import io.varve.protocol.v1.Response;
-import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.varve.client.ScriptedCluster.LEADER;
 import static io.varve.client.ScriptedCluster.markReplayed;
 import static io.varve.client.ScriptedCluster.newReceipt;
 import static io.varve.protocol.v1.Request.OperationCase.COMMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.client.ScriptedCluster.Attempt;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Re-sends on a healthy connection. All times are virtual. */
 class LostMessageTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
-    private final Database database = cluster.connect(cluster.newClientBuilder()).getDatabase("acme");
+    private final Database database =
+            cluster.connect(cluster.newClientBuilder()).getDatabase("acme");
 
     @ParameterizedTest
     @ValueSource(longs = {30, 100, 400})
@@ -52,8 +54,11 @@ class LostMessageTest {
 
     @Test
     void slowRequestsAmongFastOnesAddAboutOnePercentOfResends() {
-        cluster.script(COMMIT, attempt -> cluster.runAfter(
-                cluster.environment.getRandom().nextInt(20) == 0 ? 1000 : 30, () -> cluster.reply(attempt, newReceipt(1))));
+        cluster.script(
+                COMMIT,
+                attempt -> cluster.runAfter(
+                        cluster.environment.getRandom().nextInt(20) == 0 ? 1000 : 30,
+                        () -> cluster.reply(attempt, newReceipt(1))));
 
         runCommits(10_000, 1);
 
@@ -61,7 +66,10 @@ class LostMessageTest {
     }
 
     private void answerAfter(long latencyMillis, Response response) {
-        cluster.script(COMMIT, attempt -> cluster.runAfter(latencyMillis, () -> attempt.response().complete(response)));
+        cluster.script(
+                COMMIT,
+                attempt ->
+                        cluster.runAfter(latencyMillis, () -> attempt.response().complete(response)));
     }
 
     private void runCommits(int count, long intervalMillis) {

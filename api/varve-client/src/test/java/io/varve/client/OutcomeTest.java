@@ -1,7 +1,5 @@
 package io.varve.client;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.varve.client.ScriptedCluster.LEADER;
 import static io.varve.client.ScriptedCluster.markReplayed;
 import static io.varve.client.ScriptedCluster.newFailure;
@@ -26,9 +24,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule R11, through the public API. */
 class OutcomeTest {
@@ -89,45 +89,54 @@ class OutcomeTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void resolvesIdentityOfCommitThatWasOnlyShed(boolean hasKey) {
- RequestId savedId = RequestId.generate();
- cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
- cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.CANCELLED, Response.getDefaultInstance()));
+    @ValueSource(booleans = {false, true})
+    void resolvesIdentityOfCommitThatWasOnlyShed(boolean hasKey) {
+        RequestId savedId = RequestId.generate();
+        cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
+        cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.CANCELLED, Response.getDefaultInstance()));
 
- Throwable error = cluster.awaitFailure((hasKey ? commit.idempotencyKey("job") : commit).requestId(savedId).commitAsync());
+        Throwable error = cluster.awaitFailure((hasKey ? commit.idempotencyKey("job") : commit)
+                .requestId(savedId)
+                .commitAsync());
 
- assertThat(error).isInstanceOf(UnavailableException.class).hasMessageContaining("Over quota");
- assertThat(cluster.getTimeMillis()).isBetween(52_000L, 53_000L);
- Request resolve = cluster.getAttempts(RESOLVE).get(0).request();
- assertThat(resolve.getIdempotencyKey()).isEqualTo(hasKey ? "job" : "");
- assertThat(resolve.getRequestId().equals(savedId.toString())).isEqualTo(!hasKey);
-}
+        assertThat(error).isInstanceOf(UnavailableException.class).hasMessageContaining("Over quota");
+        assertThat(cluster.getTimeMillis()).isBetween(52_000L, 53_000L);
+        Request resolve = cluster.getAttempts(RESOLVE).get(0).request();
+        assertThat(resolve.getIdempotencyKey()).isEqualTo(hasKey ? "job" : "");
+        assertThat(resolve.getRequestId().equals(savedId.toString())).isEqualTo(!hasKey);
+    }
 
-@Test
-void shedCommitReturnsTheCommitOfAnEarlierRun() {
- cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
- cluster.script(RESOLVE, attempt -> {
-  cluster.reply(attempt, newOutcome(OutcomeReport.State.COMMITTED, newReceipt(7)));
-  cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"), markReplayed(newReceipt(7)));
- });
+    @Test
+    void shedCommitReturnsTheCommitOfAnEarlierRun() {
+        cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
+        cluster.script(RESOLVE, attempt -> {
+            cluster.reply(attempt, newOutcome(OutcomeReport.State.COMMITTED, newReceipt(7)));
+            cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"), markReplayed(newReceipt(7)));
+        });
 
- assertThat(cluster.environment.await(commit.idempotencyKey("job").commitAsync()).version()).isEqualTo(7);
-}
+        assertThat(cluster.environment
+                        .await(commit.idempotencyKey("job").commitAsync())
+                        .version())
+                .isEqualTo(7);
+    }
 
-@Test
-void resolvesManyShedCommitsAFewAtATime() {
- cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
- List<CompletableFuture<CommitResult>> commits = IntStream.range(0, 2000).mapToObj(index -> database.newCommit().idempotencyKey("job" + index).commitAsync()).toList();
- cluster.environment.runFor(Duration.ofSeconds(53));
- assertThat(cluster.getAttempts(RESOLVE)).hasSize(128);
+    @Test
+    void resolvesManyShedCommitsAFewAtATime() {
+        cluster.respond(COMMIT, Failures.newOverloadResponse("Over quota"));
+        List<CompletableFuture<CommitResult>> commits = IntStream.range(0, 2000)
+                .mapToObj(index ->
+                        database.newCommit().idempotencyKey("job" + index).commitAsync())
+                .toList();
+        cluster.environment.runFor(Duration.ofSeconds(53));
+        assertThat(cluster.getAttempts(RESOLVE)).hasSize(128);
 
- cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.CANCELLED, Response.getDefaultInstance()));
+        cluster.respond(RESOLVE, newOutcome(OutcomeReport.State.CANCELLED, Response.getDefaultInstance()));
 
- assertThat(commits).allMatch(result -> cluster.awaitFailure(result) instanceof UnavailableException);
-}
+        assertThat(commits).allMatch(result -> cluster.awaitFailure(result) instanceof UnavailableException);
+    }
 
-@Test void treatsUnansweredAttemptAsUncertain() {
+    @Test
+    void treatsUnansweredAttemptAsUncertain() {
         cluster.unresponsiveNodes.add(LEADER);
         cluster.respond(COMMIT, newFailure(FailureCode.PERMISSION_DENIED));
 

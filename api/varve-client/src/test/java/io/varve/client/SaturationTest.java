@@ -65,32 +65,49 @@ class SaturationTest {
     }
 
     @Test
-void twoShedDatabasesDoNotDelayAThird() {
- VarveClient client = cluster.connect(cluster.newClientBuilder());
- cluster.script(COMMIT, attempt -> cluster.reply(attempt, attempt.request().getDatabase().startsWith("busy") ? Failures.newOverloadResponse("Over quota") : newReceipt(1)));
- IntStream.range(0, COMMIT_COUNT).forEach(index -> client.getDatabase("busy" + index % 2).newCommit().commitAsync());
- environment.runFor(Duration.ofSeconds(1));
+    void twoShedDatabasesDoNotDelayAThird() {
+        VarveClient client = cluster.connect(cluster.newClientBuilder());
+        cluster.script(
+                COMMIT,
+                attempt -> cluster.reply(
+                        attempt,
+                        attempt.request().getDatabase().startsWith("busy")
+                                ? Failures.newOverloadResponse("Over quota")
+                                : newReceipt(1)));
+        IntStream.range(0, COMMIT_COUNT)
+                .forEach(index ->
+                        client.getDatabase("busy" + index % 2).newCommit().commitAsync());
+        environment.runFor(Duration.ofSeconds(1));
 
- CompletableFuture<?> commit = client.getDatabase("neighbor").newCommit().commitAsync();
- environment.runFor(Duration.ofMillis(2));
+        CompletableFuture<?> commit = client.getDatabase("neighbor").newCommit().commitAsync();
+        environment.runFor(Duration.ofMillis(2));
 
- assertThat(commit).isCompleted();
-}
+        assertThat(commit).isCompleted();
+    }
 
-@Test
-void failingDatabaseDoesNotTakeTheWholeRetryBudget() {
- VarveClient client = cluster.connect(cluster.newClientBuilder());
- cluster.script(COMMIT, attempt -> cluster.reply(attempt, attempt.request().getDatabase().equals("neighbor") && attempt.address().equals(STANDBY) ? newReceipt(1) : newFailure(FailureCode.NOT_LEADER)));
- IntStream.range(0, 2000).forEach(index -> client.getDatabase("failing").newCommit().commitAsync());
- environment.runFor(Duration.ofSeconds(1));
+    @Test
+    void failingDatabaseDoesNotTakeTheWholeRetryBudget() {
+        VarveClient client = cluster.connect(cluster.newClientBuilder());
+        cluster.script(
+                COMMIT,
+                attempt -> cluster.reply(
+                        attempt,
+                        attempt.request().getDatabase().equals("neighbor")
+                                        && attempt.address().equals(STANDBY)
+                                ? newReceipt(1)
+                                : newFailure(FailureCode.NOT_LEADER)));
+        IntStream.range(0, 2000)
+                .forEach(index -> client.getDatabase("failing").newCommit().commitAsync());
+        environment.runFor(Duration.ofSeconds(1));
 
- CompletableFuture<?> commit = client.getDatabase("neighbor").newCommit().commitAsync();
- environment.runFor(Duration.ofMillis(1100));
+        CompletableFuture<?> commit = client.getDatabase("neighbor").newCommit().commitAsync();
+        environment.runFor(Duration.ofMillis(1100));
 
- assertThat(commit).isCompleted();
-}
+        assertThat(commit).isCompleted();
+    }
 
-@Test void throttledCallWithKeyWaitsForItsWholeTimeout() {
+    @Test
+    void throttledCallWithKeyWaitsForItsWholeTimeout() {
         Database throttled = cluster.connect(cluster.newClientBuilder().timeout(Duration.ofSeconds(8)))
                 .getDatabase("acme");
         cluster.script(COMMIT, attempt -> cluster.runAfter(100, () -> cluster.reply(attempt, newReceipt(1))));

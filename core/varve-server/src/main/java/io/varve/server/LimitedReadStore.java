@@ -1,17 +1,17 @@
 package io.varve.server;
 
 import io.varve.protocol.runtime.ConcurrencyLimiter;
-import java.util.concurrent.CompletableFuture;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A read-only view of {@code store} whose concurrent requests {@code limiter} bounds. It never closes the store. */
 record LimitedReadStore(ObjectStore store, ConcurrencyLimiter limiter) implements ObjectStore {
@@ -26,13 +26,19 @@ record LimitedReadStore(ObjectStore store, ConcurrencyLimiter limiter) implement
     }
 
     @Override
-    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) { return refuseWrite(); }
+    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+        return refuseWrite();
+    }
 
     @Override
-    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) { return refuseWrite(); }
+    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+        return refuseWrite();
+    }
 
     @Override
-    public CompletableFuture<DeleteResult> delete(List<String> keys) { return refuseWrite(); }
+    public CompletableFuture<DeleteResult> delete(List<String> keys) {
+        return refuseWrite();
+    }
 
     @Override
     public void close() {}

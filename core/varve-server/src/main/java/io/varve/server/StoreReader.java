@@ -1,6 +1,5 @@
 package io.varve.server;
 
-import io.varve.protocol.runtime.ConcurrencyLimiter;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.MemoryPool;
@@ -14,6 +13,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.ConcurrencyLimiter;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.FailureCode;
@@ -35,17 +35,18 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
     private static final int MAX_STARTUP_ATTEMPT_COUNT = 4;
 
     /** Each holds a connection, and the workers of a host share its ports. */
-static final int MAX_STORE_REQUEST_COUNT = 256;
+    static final int MAX_STORE_REQUEST_COUNT = 256;
 
-/** Further reads wait before they have cost anything, and are dropped at their timeout. */
-private static final int MAX_RUNNING_READ_COUNT = MAX_STORE_REQUEST_COUNT;
+    /** Further reads wait before they have cost anything, and are dropped at their timeout. */
+    private static final int MAX_RUNNING_READ_COUNT = MAX_STORE_REQUEST_COUNT;
 
-/** Exceeds the read-ahead of a scan. */
-private static final int MAX_WAITING_READ_COUNT = 16_384;
+    /** Exceeds the read-ahead of a scan. */
+    private static final int MAX_WAITING_READ_COUNT = 16_384;
 
-private static final Response SHED_RESPONSE = Failures.newOverloadResponse("The store reader gets more reads than it can serve");
+    private static final Response SHED_RESPONSE =
+            Failures.newOverloadResponse("The store reader gets more reads than it can serve");
 
-/** A shard that never takes over has no events. */
+    /** A shard that never takes over has no events. */
     private static final ShardListener NO_LISTENER = new ShardListener() {
         @Override
         public void onUpdate(ByteString update) {}
@@ -58,13 +59,17 @@ private static final Response SHED_RESPONSE = Failures.newOverloadResponse("The 
     private final StoreClient store;
     private final List<Shard> shards;
     private final BlockReader blockReader;
-private final ConcurrencyLimiter readLimiter;
+    private final ConcurrencyLimiter readLimiter;
 
     private StoreReader(ObjectStore objectStore, SystemEnvironment environment, ClusterIdentity identity) {
         this.environment = environment;
         readLimiter = new ConcurrencyLimiter(MAX_RUNNING_READ_COUNT, environment.newEventLoop());
-NodeOptions options = NodeOptions.DEFAULT;
-        store = new StoreClient(new LimitedReadStore(objectStore, new ConcurrencyLimiter(MAX_STORE_REQUEST_COUNT, environment.newEventLoop())), identity.format(), environment);
+        NodeOptions options = NodeOptions.DEFAULT;
+        store = new StoreClient(
+                new LimitedReadStore(
+                        objectStore, new ConcurrencyLimiter(MAX_STORE_REQUEST_COUNT, environment.newEventLoop())),
+                identity.format(),
+                environment);
         ShardContext context = new ShardContext(
                 store, new IndexCache(options.indexCacheBytes(), environment), options.engineOptions(), "", "");
         shards = IntStream.range(0, identity.shardCount())
@@ -121,14 +126,20 @@ NodeOptions options = NodeOptions.DEFAULT;
                     "Operation " + request.getOperationCase() + " requires a node; a store reader is read-only");
         }
         // A watch mostly waits, without a connection.
-if (request.hasWatch()) { return startRead(shard, request); }
-if (readLimiter.countWaitingTasks() >= MAX_WAITING_READ_COUNT) { return CompletableFuture.completedFuture(SHED_RESPONSE); }
-long deadlineNanos = environment.nanoTime() + Requests.getTimeoutNanos(request);
-return readLimiter.submit(() -> environment.nanoTime() - deadlineNanos < 0 ? startRead(shard, request) : CompletableFuture.completedFuture(SHED_RESPONSE));
-}
+        if (request.hasWatch()) {
+            return startRead(shard, request);
+        }
+        if (readLimiter.countWaitingTasks() >= MAX_WAITING_READ_COUNT) {
+            return CompletableFuture.completedFuture(SHED_RESPONSE);
+        }
+        long deadlineNanos = environment.nanoTime() + Requests.getTimeoutNanos(request);
+        return readLimiter.submit(() -> environment.nanoTime() - deadlineNanos < 0
+                ? startRead(shard, request)
+                : CompletableFuture.completedFuture(SHED_RESPONSE));
+    }
 
-private CompletableFuture<Response> startRead(int shard, Request request) {
-Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
+    private CompletableFuture<Response> startRead(int shard, Request request) {
+        Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
         return blockReader.resolveRead(shard, request, read.get(), read);
     }
 

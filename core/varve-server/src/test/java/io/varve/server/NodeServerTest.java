@@ -1,24 +1,24 @@
 package io.varve.server;
 
-import com.google.common.primitives.Longs;
-import io.varve.protocol.runtime.Futures;
-import java.util.concurrent.TimeUnit;
-import java.util.Random;
-import io.varve.client.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import io.varve.client.Database;
+import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
+import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,29 +78,45 @@ class NodeServerTest {
     }
 
     @Test
-void readerBoundsItsConcurrentStoreRequests() {
- int blockCount = 4 * StoreReader.MAX_STORE_REQUEST_COUNT;
- try (NodeServer server = startServer(1); VarveClient client = VarveClient.connect(server.getAddress())) {
-  client.createDatabase("acme");
-  Random random = new Random(1);
-  Futures.collectResults(IntStream.range(0, blockCount).mapToObj(index -> client.getDatabase("acme").newCommit().addBlock("events", Longs.toByteArray(random.nextLong())).commitAsync()).toList()).join();
- }
- AtomicInteger pendingCount = new AtomicInteger();
- AtomicInteger maxPendingCount = new AtomicInteger();
- ObjectStore slowStore = Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
-  maxPendingCount.accumulateAndGet(pendingCount.incrementAndGet(), Math::max);
-  return ((CompletableFuture<?>) method.invoke(store, arguments)).whenCompleteAsync((result, error) -> pendingCount.decrementAndGet(), CompletableFuture.delayedExecutor(30, TimeUnit.MILLISECONDS));
- });
+    void readerBoundsItsConcurrentStoreRequests() {
+        int blockCount = 4 * StoreReader.MAX_STORE_REQUEST_COUNT;
+        try (NodeServer server = startServer(1);
+                VarveClient client = VarveClient.connect(server.getAddress())) {
+            client.createDatabase("acme");
+            Random random = new Random(1);
+            Futures.collectResults(IntStream.range(0, blockCount)
+                            .mapToObj(index -> client.getDatabase("acme")
+                                    .newCommit()
+                                    .addBlock("events", Longs.toByteArray(random.nextLong()))
+                                    .commitAsync())
+                            .toList())
+                    .join();
+        }
+        AtomicInteger pendingCount = new AtomicInteger();
+        AtomicInteger maxPendingCount = new AtomicInteger();
+        ObjectStore slowStore = Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
+            maxPendingCount.accumulateAndGet(pendingCount.incrementAndGet(), Math::max);
+            return ((CompletableFuture<?>) method.invoke(store, arguments))
+                    .whenCompleteAsync(
+                            (result, error) -> pendingCount.decrementAndGet(),
+                            CompletableFuture.delayedExecutor(30, TimeUnit.MILLISECONDS));
+        });
 
- try (StoreReader reader = StoreReader.open(slowStore); VarveClient client = VarveClient.connect(reader)) {
-  Snapshot snapshot = client.getDatabase("acme").getSnapshot();
-  assertThat(Futures.collectResults(IntStream.rangeClosed(1, blockCount).mapToObj(id -> snapshot.readBlockAsync("events", id)).toList()).join()).allMatch(block -> block.length == Long.BYTES);
- }
+        try (StoreReader reader = StoreReader.open(slowStore);
+                VarveClient client = VarveClient.connect(reader)) {
+            Snapshot snapshot = client.getDatabase("acme").getSnapshot();
+            assertThat(Futures.collectResults(IntStream.rangeClosed(1, blockCount)
+                                    .mapToObj(id -> snapshot.readBlockAsync("events", id))
+                                    .toList())
+                            .join())
+                    .allMatch(block -> block.length == Long.BYTES);
+        }
 
- assertThat(maxPendingCount).hasValueLessThanOrEqualTo(StoreReader.MAX_STORE_REQUEST_COUNT);
-}
+        assertThat(maxPendingCount).hasValueLessThanOrEqualTo(StoreReader.MAX_STORE_REQUEST_COUNT);
+    }
 
-@Test void readerOpensAfterBriefOutage() {
+    @Test
+    void readerOpensAfterBriefOutage() {
         startServer(1).close();
         AtomicInteger requestCount = new AtomicInteger();
         ObjectStore recovering = Reflection.newProxy(

@@ -80,29 +80,33 @@ class OverloadTest {
     }
 
     @Test
-void drainsBacklogAtNearlyFullCapacity() {
- int rate = CAPACITY * 3 / 5;
- offerCommits(rate, 2, false);
- cluster.getProcess(0).taskNanos *= 5;
- List<CompletableFuture<Result>> backlog = offerCommits(rate, 3, false);
- cluster.getProcess(0).taskNanos /= 5;
+    void drainsBacklogAtNearlyFullCapacity() {
+        int rate = CAPACITY * 3 / 5;
+        offerCommits(rate, 2, false);
+        cluster.getProcess(0).taskNanos *= 5;
+        List<CompletableFuture<Result>> backlog = offerCommits(rate, 3, false);
+        cluster.getProcess(0).taskNanos /= 5;
 
- offerCommits(rate, 5, false);
+        offerCommits(rate, 5, false);
 
- assertThat(backlog).allMatch(commit -> commit.isDone() && commit.join().latencyMillis() < 5000);
-}
+        assertThat(backlog).allMatch(commit -> commit.isDone() && commit.join().latencyMillis() < 5000);
+    }
 
-@Test
-void shedKeyedCommitsEndWithDefiniteAnswers() {
- database = newClientBuilder().timeout(Duration.ofSeconds(8)).build().getDatabase(databaseName);
- cluster.getProcess(0).linkNanosPerByte = 500;
- block = new byte[32 << 10];
- cluster.environment.getRandom().nextBytes(block);
+    @Test
+    void shedKeyedCommitsEndWithDefiniteAnswers() {
+        database = newClientBuilder().timeout(Duration.ofSeconds(8)).build().getDatabase(databaseName);
+        cluster.getProcess(0).linkNanosPerByte = 500;
+        block = new byte[32 << 10];
+        cluster.environment.getRandom().nextBytes(block);
 
- assertThat(awaitResults(offerCommits(100, 12, true))).filteredOn(result -> result.error() != null).isNotEmpty().allMatch(result -> result.error() instanceof UnavailableException);
-}
+        assertThat(awaitResults(offerCommits(100, 12, true)))
+                .filteredOn(result -> result.error() != null)
+                .isNotEmpty()
+                .allMatch(result -> result.error() instanceof UnavailableException);
+    }
 
-@Test void drainsBacklogAlthoughStoreHasBecomeSlower() {
+    @Test
+    void drainsBacklogAlthoughStoreHasBecomeSlower() {
         offerCommits(CAPACITY / 3, 2, false);
         List<CompletableFuture<Result>> surge = offerCommits(3 * CAPACITY, 4, false);
         cluster.getProcess(0).storeSlowdown = 5;

@@ -26,7 +26,7 @@ final class AttemptScheduler {
 
     private static final long TRANSFER_NANOS_PER_BYTE = 200;
     private static final int MAX_LOSS_RESEND_COUNT = 2;
-private static final int SHED_MARGIN_LATENCY_COUNT = 4;
+    private static final int SHED_MARGIN_LATENCY_COUNT = 4;
 
     /** The time that a node gets to answer or redirect its pending requests after the leader changed. */
     private static final long LEADER_CHANGE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -44,7 +44,7 @@ private static final int SHED_MARGIN_LATENCY_COUNT = 4;
     private @Nullable Attempt latestAttempt;
     private Window.@Nullable Permit permit;
     private boolean isPermitUsed;
-private @Nullable LatencyEstimator windowLatency;
+    private @Nullable LatencyEstimator windowLatency;
     private RetryBudget.@Nullable Claim claim;
     private @Nullable Cancellable routeWatch;
     private long wakeNanos;
@@ -100,14 +100,17 @@ private @Nullable LatencyEstimator windowLatency;
      * Returns when a request without an uncertain attempt ends. For a shed mutation that is before its deadline, because a
      * later attempt would risk an uncertain outcome, and the resolve of its key needs time.
      */
-long computeSendDeadline() {
- boolean isShed = latestAttempt == null ? permit != null : latestAttempt.failureCode == FailureCode.OVERLOADED;
- if (!isShed || windowLatency == null) { return deadlineNanos; }
- long timeoutNanos = context.options().timeout().toNanos();
- long marginNanos = Longs.constrainToRange(SHED_MARGIN_LATENCY_COUNT * windowLatency.getRecentNanos(), timeoutNanos / 8, timeoutNanos / 2);
- // The steps that follow an early end may use the margin.
- return startNanos < deadlineNanos - timeoutNanos / 2 ? deadlineNanos - marginNanos : deadlineNanos;
-}
+    long computeSendDeadline() {
+        boolean isShed = latestAttempt == null ? permit != null : latestAttempt.failureCode == FailureCode.OVERLOADED;
+        if (!isShed || windowLatency == null) {
+            return deadlineNanos;
+        }
+        long timeoutNanos = context.options().timeout().toNanos();
+        long marginNanos = Longs.constrainToRange(
+                SHED_MARGIN_LATENCY_COUNT * windowLatency.getRecentNanos(), timeoutNanos / 8, timeoutNanos / 2);
+        // The steps that follow an early end may use the margin.
+        return startNanos < deadlineNanos - timeoutNanos / 2 ? deadlineNanos - marginNanos : deadlineNanos;
+    }
 
     /** Records that {@code attempt} got the first final response. */
     void recordCompletion(Attempt attempt, long nowNanos) {
@@ -240,7 +243,8 @@ long computeSendDeadline() {
 
     /** Returns null while the request waits in the window of {@code selection}. */
     private @Nullable Attempt sendWithPermit(Router.Selection selection, long nowNanos) {
-        if (permit == null && needsPermit()) { windowLatency = selection.latency();
+        if (permit == null && needsPermit()) {
+            windowLatency = selection.latency();
             permit = context.flow()
                     .requestPermit(selection.latency(), request.getDatabase(), startNanos, deadlineNanos, sender);
         }

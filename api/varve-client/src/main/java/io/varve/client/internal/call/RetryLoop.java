@@ -5,7 +5,6 @@ import io.varve.client.internal.flow.DeadlineQueue;
 import io.varve.client.internal.flow.Window;
 import io.varve.client.internal.routing.NodeState;
 import io.varve.protocol.Failures;
-import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
@@ -24,15 +23,13 @@ final class RetryLoop implements Operation, Window.Sender {
     /** The time for which a replayed result waits for the original, which an attempt on another node may be about to get. */
     private static final long REPLAY_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    
-
     private static final int MAX_INTERNAL_FAILURES = 5;
 
     private final CallContext context;
     private final Request request;
     private final long deadlineNanos;
     private final boolean isEvictable;
-    
+
     private final CompletableFuture<Response> response = new CompletableFuture<>();
 
     @GuardedBy("this")
@@ -76,7 +73,7 @@ final class RetryLoop implements Operation, Window.Sender {
         this.request = request;
         this.deadlineNanos = deadlineNanos;
         this.isEvictable = isEvictable;
-        
+
         scheduler = new AttemptScheduler(context, request, deadlineNanos, this);
     }
 
@@ -170,8 +167,7 @@ final class RetryLoop implements Operation, Window.Sender {
         if (hasUncertainAttempt()) {
             return deadlineNanos;
         }
-        return Math.min(
-                context.applyConnectTimeout(deadlineNanos), scheduler.computeSendDeadline());
+        return Math.min(context.applyConnectTimeout(deadlineNanos), scheduler.computeSendDeadline());
     }
 
     @GuardedBy("this")

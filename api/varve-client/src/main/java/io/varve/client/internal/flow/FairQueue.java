@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A queue that serves databases in round robin order, and the entries of each by deadline. Not thread-safe. */
 final class FairQueue<T extends FairQueue.Entry> {
@@ -50,10 +52,18 @@ final class FairQueue<T extends FairQueue.Entry> {
         }
     }
 
-    /** Removes the next entry. The queue must not be empty. */
+    /** Removes the oldest entry of the next database. The queue must not be empty. */
     T removeNext() {
+        return removeEntry(NavigableSet::pollFirst);
+    }
+
+    T removeNewest() {
+        return removeEntry(NavigableSet::pollLast);
+    }
+
+    private T removeEntry(Function<NavigableSet<T>, @Nullable T> remover) {
         NavigableSet<T> entries = entriesByDatabase.values().iterator().next();
-        T entry = requireNonNull(entries.pollFirst());
+        T entry = requireNonNull(remover.apply(entries));
         entriesByDatabase.remove(entry.database);
         if (!entries.isEmpty()) {
             entriesByDatabase.put(entry.database, entries);

@@ -33,6 +33,9 @@ public final class Window {
     /** Recent calls go first, so latency recovers before the backlog has drained. It gets at least one permit in this many. */
     private static final int BACKLOG_PERMIT_INTERVAL = 8;
 
+    /** One of this many backlog permits goes to its newest call, which may have missed its turn only narrowly. */
+    private static final int NEWEST_PERMIT_INTERVAL = 4;
+
     /** One call's right to have an attempt in flight, or its position in the queue for that. */
     public final class Permit extends FairQueue.Entry {
         private final Sender sender;
@@ -93,6 +96,9 @@ public final class Window {
 
     @GuardedBy("this")
     private long grantCount;
+
+    @GuardedBy("this")
+    private long backlogGrantCount;
 
     Window(DeadlineQueue deadlines, long unloadedLatencyNanos) {
         this.deadlines = deadlines;
@@ -196,7 +202,7 @@ public final class Window {
             }
             backlog.add(permit);
         }
-        return backlog.removeNext();
+        return ++backlogGrantCount % NEWEST_PERMIT_INTERVAL == 0 ? backlog.removeNewest() : backlog.removeNext();
     }
 
     @GuardedBy("this")

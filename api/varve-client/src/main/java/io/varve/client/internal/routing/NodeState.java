@@ -27,9 +27,9 @@ public final class NodeState {
     private static final long MIN_READ_LOSS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A node that answers again after a connection failure may be a new process, which is slow for about this long. */
-private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-private final String address;
+    private final String address;
     private final LatencyEstimator mutationLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
     private final LatencyEstimator uploadLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
     private final LatencyEstimator readLatency = new LatencyEstimator(MIN_READ_LOSS_TIMEOUT_NANOS);
@@ -37,8 +37,8 @@ private final String address;
     private volatile boolean isSuspected;
     private volatile long lastReplyNanos = -1;
     private volatile long unreachableFromNanos;
-private volatile boolean isDisconnected;
-private volatile long warmFromNanos;
+    private volatile boolean isDisconnected;
+    private volatile long warmFromNanos;
     /** The latency of the last answered probe, or of a later request that was faster. It includes the link's queues. */
     private volatile long roundTripNanos;
 
@@ -66,9 +66,11 @@ private volatile long warmFromNanos;
         return isSuspected;
     }
 
-    boolean isWarm(long nowNanos) { return nowNanos >= warmFromNanos; }
+    boolean isWarm(long nowNanos) {
+        return nowNanos >= warmFromNanos;
+    }
 
-boolean isUnreachable(long nowNanos) {
+    boolean isUnreachable(long nowNanos) {
         return isSuspected && nowNanos >= unreachableFromNanos;
     }
 
@@ -84,15 +86,19 @@ boolean isUnreachable(long nowNanos) {
         if (isProbe || nowNanos - sendNanos < roundTripNanos) {
             roundTripNanos = nowNanos - sendNanos;
         }
-        if (isDisconnected) { isDisconnected = false; warmFromNanos = nowNanos + WARM_UP_NANOS; }
-if (lastReplyNanos != nowNanos || isSuspected) {
+        if (isDisconnected) {
+            isDisconnected = false;
+            warmFromNanos = nowNanos + WARM_UP_NANOS;
+        }
+        if (lastReplyNanos != nowNanos || isSuspected) {
             lastReplyNanos = nowNanos;
             isSuspected = false;
         }
     }
 
     void recordConnectionFailure() {
-        unreachableFromNanos = 0; isDisconnected = true;
+        unreachableFromNanos = 0;
+        isDisconnected = true;
         isSuspected = true;
     }
 

@@ -111,15 +111,19 @@ public final class Router {
         List<NodeState> nodes = shardMap.getNodes();
         int startIndex = failedNode == null ? 0 : nodes.indexOf(failedNode) + 1;
         NodeState selected = null;
-for (int offset = 0; offset < nodes.size(); offset++) {
- NodeState node = nodes.get((startIndex + offset) % nodes.size());
- if (node != excludedNode && checkUsable(node)) {
-   if (node != failedNode && node.isWarm(deadlines.getTimeNanos())) { return node; }
-   selected = selected == null ? node : selected;
- }
-}
-if (selected == null) { return nodes.get(startIndex % nodes.size()); }
-return selected == failedNode && excludedNode != null && !excludedNode.isSuspected() ? excludedNode : selected;
+        for (int offset = 0; offset < nodes.size(); offset++) {
+            NodeState node = nodes.get((startIndex + offset) % nodes.size());
+            if (node != excludedNode && checkUsable(node)) {
+                if (node != failedNode && node.isWarm(deadlines.getTimeNanos())) {
+                    return node;
+                }
+                selected = selected == null ? node : selected;
+            }
+        }
+        if (selected == null) {
+            return nodes.get(startIndex % nodes.size());
+        }
+        return selected == failedNode && excludedNode != null && !excludedNode.isSuspected() ? excludedNode : selected;
     }
 
     /** Returns how long ago a usable leader replaced the one in {@code selection}, or -1 if none has. */
