@@ -35,6 +35,7 @@
     <module>dev/varve-tools</module>
     <module>dev/varve-verify</module>
     <module>examples/java</module>
+    <module>examples/kafka</module>
   </modules>
 
   <properties>
