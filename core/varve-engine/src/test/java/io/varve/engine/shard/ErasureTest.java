@@ -1,4 +1,5 @@
 package io.varve.engine.shard;
+import com.google.protobuf.UInt64Value;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,13 +85,16 @@ class ErasureTest {
     @MethodSource("getScenarios")
     void erasesDroppedDatabaseWithOpenTransaction(Load load, IndexOptions index, long seed) {
         startShard(seed, index);
+String offsetValue = commitOffset();
         commitSecrets();
         stageSecret("open");
+assertThat(findObjects(offsetValue)).anyMatch(key -> key.contains("/index/"));
         execute(fixture.newRequest().setDropDatabase(DropDatabase.newBuilder().setForce(true)));
 
         awaitErasure(ShardFixture.DATABASE, load);
 
         assertThat(findObjects(SECRET)).isEmpty();
+assertThat(findObjects(offsetValue)).isEmpty();
         verifyNeighbor();
     }
 
@@ -246,7 +250,9 @@ class ErasureTest {
         executeWithNeighbor(stageSecret("aborted").newAbort());
         executeWithNeighbor(stageSecret("staged").newCommit(1, SECRET + "staged"));
         for (int index = 0; index < 20; index++) {
-            executeWithNeighbor(newSecretCommit("flushed" + index));
+            Request.Builder upsert = newSecretCommit("flushed" + index);
+            upsert.getCommitBuilder().getChangesBuilder(0).getInsertionBuilder().addBoundsBuilder().setLower(ByteString.copyFromUtf8(SECRET + "key"));
+            executeWithNeighbor(upsert);
             fixture.environment.runFor(Duration.ofSeconds(10));
         }
         assertThat(List.of("/log/", "/index/", "/data/"))
@@ -267,6 +273,15 @@ class ErasureTest {
                 .getAddedBlocksBuilder(0)
                 .setMetadata(ByteString.copyFromUtf8(SECRET + "bounds"));
         return request;
+    }
+
+    /** Returns the stored bytes of the value. */
+    private String commitOffset() {
+long value = 0x0123456789abcdefL;
+        Request.Builder request = fixture.newRequest();
+        request.getCommitBuilder().addOffsetsBuilder().setName("offset").setValue(value);
+ execute(request);
+ return UInt64Value.of(value).toByteString().substring(1).toString(StandardCharsets.ISO_8859_1);
     }
 
     private TestTransaction stageSecret(String suffix) {
