@@ -7,8 +7,9 @@ import java.util.Optional;
 /**
  * The result of an import.
  *
+ * @param replacedRowCount the existing rows that an upsert key or a replace condition selected
  * @param blankRowCount the blank CSV records, which are not imported
  * @param createdSchema the table's schema, if this call created the table
  */
 public record ImportResult(
-        CommitResult commit, long rowCount, long blankRowCount, Optional<TableSchema> createdSchema) {}
+        CommitResult commit, long rowCount, long replacedRowCount, long blankRowCount, Optional<TableSchema> createdSchema) {}

@@ -1,4 +1,6 @@
 package io.varve.sql;
+import io.varve.table.RewriteResult;
+import com.google.common.io.Closer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -40,7 +42,7 @@ public final class VarveSql {
 
     private VarveSql() {}
 
-    /** Appends the rows of {@code files} in one version, and creates the table if it is absent. The path "-" is stdin. */
+    /** Writes the rows of {@code files} in one version, and creates the table if it is absent. The path "-" is stdin. */
     public static ImportResult importFiles(
             Database database,
             String table,
@@ -49,9 +51,10 @@ public final class VarveSql {
             WriteOptions write,
             ProgressListener progress)
             throws IOException {
+checkArgument(options.getUpsertKey().isEmpty() || options.getReplaceCondition() == null, "An import takes an upsert key or a replace condition, not both");
         Job job = database.newJob(write.idempotencyKey(), write.requestId());
         return job.runSteps(() -> {
-            try (PendingSession session = new PendingSession()) {
+            try (PendingSession session = new PendingSession(); Closer filters = Closer.create()) {
                 Snapshot snapshot = selectSnapshot(job.getDatabase(), job.beginRun());
                 Optional<TableSchema> schema =
                         TableSnapshot.find(snapshot, table).map(TableSnapshot::getSchema);
@@ -61,12 +64,20 @@ public final class VarveSql {
                         options);
                 try (TableAppender appender = importer.appendFiles(
                         schema,
-                        columns -> new Table(job.getDatabase(), table).newAppender(columns, write.idempotencyKey()),
+                        columns -> {
+    Table target = new Table(job.getDatabase(), table);
+    if (options.getReplaceCondition() != null) {
+        SqlFilter filter = SqlFilter.compile(table, schema.orElse(columns), options.getReplaceCondition());
+        filters.register(filter::close);
+        return target.newReplacer(columns, filter.getRowFilter(), write.idempotencyKey());
+    }
+    return options.getUpsertKey().isEmpty() ? target.newAppender(columns, write.idempotencyKey()) : target.newUpserter(columns, options.getUpsertKey(), write.idempotencyKey());
+},
                         completedBytes -> progress.reportProgress(completedBytes, importer.getTotalBytes()))) {
                     CommitResult commit = appender.commit(write);
                     return new ImportResult(
                             commit,
-                            appender.getRowCount(),
+                            appender.getRowCount(),RewriteResult.fromJob(job, commit.version()).deletedRowCount(),
                             importer.getBlankRowCount(),
                             schema.isEmpty() && !commit.replayed()
                                     ? Optional.of(appender.getSchema())

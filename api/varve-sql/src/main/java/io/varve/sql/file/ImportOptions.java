@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Says how to read the files of an import. The defaults are those of {@code varve import}. */
+/** Says how to read the files of an import, and which rows they replace. The defaults are those of {@code varve import}. */
 public final class ImportOptions {
     private @Nullable FileFormat format;
     private Map<String, String> types = Map.of();
@@ -20,6 +20,8 @@ public final class ImportOptions {
     private boolean keepsExactText;
     private int skippedLineCount;
     private Charset encoding = UTF_8;
+    private List<String> upsertKey = List.of();
+    private @Nullable String replaceCondition;
 
     /** Overrides the format that each file's extension names. */
     public ImportOptions format(@Nullable FileFormat value) {
@@ -79,6 +81,26 @@ public final class ImportOptions {
     public ImportOptions encoding(Charset value) {
         encoding = value;
         return this;
+    }
+
+    /** Makes each row replace the rows with equal values in these columns. It excludes {@link #replaceWhere}. */
+    public ImportOptions upsertKey(List<String> value) {
+        upsertKey = List.copyOf(value);
+        return this;
+    }
+
+    /** Also deletes the rows for which this SQL condition is true. */
+    public ImportOptions replaceWhere(@Nullable String value) {
+        replaceCondition = value;
+        return this;
+    }
+
+    public List<String> getUpsertKey() {
+        return upsertKey;
+    }
+
+    public @Nullable String getReplaceCondition() {
+        return replaceCondition;
     }
 
     public @Nullable FileFormat getFormat() {

@@ -57,7 +57,7 @@ public final class DeleteCommand extends TableMutationCommand {
         TableSnapshot table = TableSnapshot.open(job.getDatabase().getSnapshot(), target.table);
         readVersion = table.getVersion();
         try (SqlSession session = pendingSession.join()) {
-            return action.apply(table, new RowPredicate(session, table, condition));
+            return action.apply(table, new RowPredicate(session, target.table, table.getSchema(), condition));
         }
     }
 

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.varve.table.ColumnRange;
 import io.varve.table.RowBlock;
 import io.varve.table.TableException;
-import io.varve.table.TableSnapshot;
+import io.varve.table.TableSchema;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.arrow.vector.BitVector;
@@ -17,18 +17,18 @@ public final class RowPredicate {
     private final List<ColumnRange> ranges;
     private volatile List<RowBlock> currentBlocks = List.of();
 
-    public RowPredicate(SqlSession session, TableSnapshot table, String predicate) {
+    public RowPredicate(SqlSession session, String table, TableSchema schema, String predicate) {
         this.session = session;
         session.restrictAccess();
-        String name = SqlText.quoteName(table.getName());
+        String name = SqlText.quoteName(table);
         // Without parentheses, a predicate cannot close those of matchQuery.
         ParsedQuery query = new ParsedQuery(session, "SELECT 1 FROM " + name + " WHERE " + predicate);
         if (query.hasNode("SUBQUERY")) {
-            throw new TableException("--where has a subquery; expected a condition on the columns of one row");
+            throw new TableException("The predicate has a subquery; expected a condition on the columns of one row");
         }
-        ranges = query.findRanges(table.getName(), table.getSchema());
+        ranges = query.findRanges(table, schema);
         matchQuery = "SELECT CASE WHEN (" + predicate + "\n) THEN true ELSE false END FROM " + name;
-        session.createView(table.getName(), table.getSchema(), RowSource.ofBlocks(() -> currentBlocks.iterator()), 0);
+        session.createView(table, schema, RowSource.ofBlocks(() -> currentBlocks.iterator()), 0);
         // Refuses aggregates, window functions and unknown columns, even if no block is read.
         session.describeQuery("SELECT 1 FROM " + name + " WHERE (" + predicate + "\n)");
     }

@@ -1,0 +1,82 @@
+package io.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UpsertCommandTest extends TableCommandTestBase {
+    @Test
+    void upsertsByCompositeKeyOnce() throws IOException {
+        importRows("a,b,n\nx,yz,1\nxy,z,2\n", "--upsert-key", "a,b").assertExitCode(0);
+
+        for (boolean isReplay : List.of(false, true)) {
+            JsonNode result = importRows("n,B,a\n3,z,xy\n4,z,x\n", "--upsert-key", "A,b", "--idempotency-key", "job").parseJson(0);
+            assertThat(result.get("replayed").asBoolean()).isEqualTo(isReplay);
+            assertThat(result.get("replaced_row_count").asLong()).isOne();
+        }
+        assertThat(queryRows("SELECT list(n ORDER BY n) AS n FROM t")).contains("[1,3,4]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {
+        "DOUBLE|0.0|-0.0|NaN", "BOOLEAN|true|true|false", "DECIMAL(38,2)|1.5|1.50|-1.5", "HUGEINT|7|7|8",
+        "DATE|2027-01-01|2027-01-01|2027-01-02", "TIME|10:00:00|10:00:00|11:00:00",
+        "TIMESTAMPTZ|2027-01-01 01:00:00+01|2027-01-01 00:00:00+00|2027-01-01 01:00:00+00",
+        "UUID|00000000-0000-0000-0000-00000000000a|00000000-0000-0000-0000-00000000000a|00000000-0000-0000-0000-00000000000b",
+        "VARCHAR|a-prefix-of-more-than-thirty-two-bytes-1|a-prefix-of-more-than-thirty-two-bytes-1|a-prefix-of-more-than-thirty-two-bytes-2"})
+    void comparesKeysByValue(String type, String key, String equalKey, String otherKey) throws IOException {
+        importRows("k,n\n%s,1\n%s,2\n,4\n".formatted(key, otherKey), "--type", "k=" + type).assertExitCode(0);
+
+        importRows("k,n\n%s,3\n".formatted(equalKey), "--upsert-key", "k").assertExitCode(0);
+
+        assertThat(queryRows("SELECT list(n ORDER BY n) AS n FROM t")).contains("[2,3,4]");
+    }
+
+    @Test
+    void replacesMatchingRowsWithoutQuotingThePredicate() throws IOException {
+        importRows("city,n\nLima,1\nOslo,2\n", "--replace-where", "city = 'Lima'").assertExitCode(0);
+
+        importRows("city,n\nOslo,3\n", "--replace-where", "city = 'Oslo'", "--idempotency-key", "job").assertExitCode(0);
+        importRows("city,n\nOslo,3\n", "--replace-where", "true", "--idempotency-key", "job").assertExitCode(5);
+
+        assertThat(queryRows("SELECT list(n ORDER BY n) AS n FROM t")).contains("[1,3]");
+        assertThat(runJson("history", database).parseJson(0).toString()).doesNotContain("Oslo");
+    }
+
+    @Test
+    void refusesBadKeysAndPredicates() throws IOException {
+        importRows("k,n\n1,1\n").assertExitCode(0);
+
+        importRows("k,n\n1,2\n1,3\n", "--upsert-key", "k").assertExitCode(1);
+        importRows("k,n\n1,2\n,3\n", "--upsert-key", "k").assertExitCode(1);
+        importRows("n\n2\n", "--upsert-key", "k").assertExitCode(2);
+        importRows("k,n\n1,2\n", "--upsert-key", ",").assertExitCode(2);
+        importRows("k,n\n1,2\n", "--upsert-key", "").assertExitCode(2);
+        importRows("k,n\n1,2\n", "--upsert-key", "k", "--replace-where", "true").assertExitCode(2);
+        importRows("k,n\n1,2\n", "--replace-where", "missing = 1").assertExitCode(1);
+
+        assertThat(queryRows("SELECT list(n) AS n FROM t")).contains("[1]");
+    }
+
+    @Test
+    void offsetsFenceImportsAndCommits() throws IOException {
+        importRows("n\n1\n", "--advance-offset", "topic/0=0:10").assertExitCode(0);
+        importRows("n\n2\n", "--advance-offset", "topic/0=0:20").assertExitCode(3);
+        importRows("n\n2\n", "--advance-offset", "topic/0=10:10").assertExitCode(2);
+        runJson("commit", database, "--table", "raw", "--advance-offset", "topic/0=10:30").assertExitCode(0);
+        runJson("offset", "set", database, "topic/0", 5, "--expected-value", 10).assertExitCode(3);
+        runJson("offset", "set", database, "topic/0", 5).assertExitCode(0);
+
+        assertThat(runJson("offset", "list", database).parseJson(0).findValuesAsText("value")).containsExactly("5");
+        assertThat(runJson("offset", "list", database, "--at-version", 2).parseJson(0).findValuesAsText("value")).containsExactly("30");
+    }
+
+    private CommandResult importRows(String content, String... options) throws IOException {
+        return importText("t", "rows.csv", content, options);
+    }
+}
