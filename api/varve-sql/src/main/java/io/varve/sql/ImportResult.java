@@ -12,4 +12,8 @@ import java.util.Optional;
  * @param createdSchema the table's schema, if this call created the table
  */
 public record ImportResult(
-        CommitResult commit, long rowCount, long replacedRowCount, long blankRowCount, Optional<TableSchema> createdSchema) {}
+        CommitResult commit,
+        long rowCount,
+        long replacedRowCount,
+        long blankRowCount,
+        Optional<TableSchema> createdSchema) {}

@@ -20,7 +20,8 @@ public final class SqlFilter implements AutoCloseable {
         SqlSession session = SqlSession.openAsync().join();
         try {
             RowPredicate predicate = new RowPredicate(session, table, schema, condition);
-            return new SqlFilter(session, new RowFilter(condition, schema, predicate.getRanges(), predicate::matchRows));
+            return new SqlFilter(
+                    session, new RowFilter(condition, schema, predicate.getRanges(), predicate::matchRows));
         } catch (RuntimeException e) {
             session.close();
             throw e;

@@ -1,9 +1,8 @@
 package io.varve.sql;
-import io.varve.table.RewriteResult;
-import com.google.common.io.Closer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.Closer;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.Job;
@@ -15,6 +14,7 @@ import io.varve.sql.internal.TemporaryDirectory;
 import io.varve.sql.internal.importer.Importer;
 import io.varve.sql.internal.query.Exporter;
 import io.varve.sql.internal.query.QueryRunner;
+import io.varve.table.RewriteResult;
 import io.varve.table.Table;
 import io.varve.table.TableAppender;
 import io.varve.table.TableSchema;
@@ -51,10 +51,13 @@ public final class VarveSql {
             WriteOptions write,
             ProgressListener progress)
             throws IOException {
-checkArgument(options.getUpsertKey().isEmpty() || options.getReplaceCondition() == null, "An import takes an upsert key or a replace condition, not both");
+        checkArgument(
+                options.getUpsertKey().isEmpty() || options.getReplaceCondition() == null,
+                "An import takes an upsert key or a replace condition, not both");
         Job job = database.newJob(write.idempotencyKey(), write.requestId());
         return job.runSteps(() -> {
-            try (PendingSession session = new PendingSession(); Closer filters = Closer.create()) {
+            try (PendingSession session = new PendingSession();
+                    Closer filters = Closer.create()) {
                 Snapshot snapshot = selectSnapshot(job.getDatabase(), job.beginRun());
                 Optional<TableSchema> schema =
                         TableSnapshot.find(snapshot, table).map(TableSnapshot::getSchema);
@@ -65,19 +68,23 @@ checkArgument(options.getUpsertKey().isEmpty() || options.getReplaceCondition() 
                 try (TableAppender appender = importer.appendFiles(
                         schema,
                         columns -> {
-    Table target = new Table(job.getDatabase(), table);
-    if (options.getReplaceCondition() != null) {
-        SqlFilter filter = SqlFilter.compile(table, schema.orElse(columns), options.getReplaceCondition());
-        filters.register(filter::close);
-        return target.newReplacer(columns, filter.getRowFilter(), write.idempotencyKey());
-    }
-    return options.getUpsertKey().isEmpty() ? target.newAppender(columns, write.idempotencyKey()) : target.newUpserter(columns, options.getUpsertKey(), write.idempotencyKey());
-},
+                            Table target = new Table(job.getDatabase(), table);
+                            if (options.getReplaceCondition() != null) {
+                                SqlFilter filter =
+                                        SqlFilter.compile(table, schema.orElse(columns), options.getReplaceCondition());
+                                filters.register(filter::close);
+                                return target.newReplacer(columns, filter.getRowFilter(), write.idempotencyKey());
+                            }
+                            return options.getUpsertKey().isEmpty()
+                                    ? target.newAppender(columns, write.idempotencyKey())
+                                    : target.newUpserter(columns, options.getUpsertKey(), write.idempotencyKey());
+                        },
                         completedBytes -> progress.reportProgress(completedBytes, importer.getTotalBytes()))) {
                     CommitResult commit = appender.commit(write);
                     return new ImportResult(
                             commit,
-                            appender.getRowCount(),RewriteResult.fromJob(job, commit.version()).deletedRowCount(),
+                            appender.getRowCount(),
+                            RewriteResult.fromJob(job, commit.version()).deletedRowCount(),
                             importer.getBlankRowCount(),
                             schema.isEmpty() && !commit.replayed()
                                     ? Optional.of(appender.getSchema())

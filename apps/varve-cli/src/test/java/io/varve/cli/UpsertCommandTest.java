@@ -15,7 +15,8 @@ class UpsertCommandTest extends TableCommandTestBase {
         importRows("a,b,n\nx,yz,1\nxy,z,2\n", "--upsert-key", "a,b").assertExitCode(0);
 
         for (boolean isReplay : List.of(false, true)) {
-            JsonNode result = importRows("n,B,a\n3,z,xy\n4,z,x\n", "--upsert-key", "A,b", "--idempotency-key", "job").parseJson(0);
+            JsonNode result = importRows("n,B,a\n3,z,xy\n4,z,x\n", "--upsert-key", "A,b", "--idempotency-key", "job")
+                    .parseJson(0);
             assertThat(result.get("replayed").asBoolean()).isEqualTo(isReplay);
             assertThat(result.get("replaced_row_count").asLong()).isOne();
         }
@@ -23,14 +24,22 @@ class UpsertCommandTest extends TableCommandTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "DOUBLE|0.0|-0.0|NaN", "BOOLEAN|true|true|false", "DECIMAL(38,2)|1.5|1.50|-1.5", "HUGEINT|7|7|8",
-        "DATE|2027-01-01|2027-01-01|2027-01-02", "TIME|10:00:00|10:00:00|11:00:00",
-        "TIMESTAMPTZ|2027-01-01 01:00:00+01|2027-01-01 00:00:00+00|2027-01-01 01:00:00+00",
-        "UUID|00000000-0000-0000-0000-00000000000a|00000000-0000-0000-0000-00000000000a|00000000-0000-0000-0000-00000000000b",
-        "VARCHAR|a-prefix-of-more-than-thirty-two-bytes-1|a-prefix-of-more-than-thirty-two-bytes-1|a-prefix-of-more-than-thirty-two-bytes-2"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "DOUBLE|0.0|-0.0|NaN",
+                "BOOLEAN|true|true|false",
+                "DECIMAL(38,2)|1.5|1.50|-1.5",
+                "HUGEINT|7|7|8",
+                "DATE|2027-01-01|2027-01-01|2027-01-02",
+                "TIME|10:00:00|10:00:00|11:00:00",
+                "TIMESTAMPTZ|2027-01-01 01:00:00+01|2027-01-01 00:00:00+00|2027-01-01 01:00:00+00",
+                "UUID|00000000-0000-0000-0000-00000000000a|00000000-0000-0000-0000-00000000000a|00000000-0000-0000-0000-00000000000b",
+                "VARCHAR|a-prefix-of-more-than-thirty-two-bytes-1|a-prefix-of-more-than-thirty-two-bytes-1|a-prefix-of-more-than-thirty-two-bytes-2"
+            })
     void comparesKeysByValue(String type, String key, String equalKey, String otherKey) throws IOException {
-        importRows("k,n\n%s,1\n%s,2\n,4\n".formatted(key, otherKey), "--type", "k=" + type).assertExitCode(0);
+        importRows("k,n\n%s,1\n%s,2\n,4\n".formatted(key, otherKey), "--type", "k=" + type)
+                .assertExitCode(0);
 
         importRows("k,n\n%s,3\n".formatted(equalKey), "--upsert-key", "k").assertExitCode(0);
 
@@ -39,10 +48,13 @@ class UpsertCommandTest extends TableCommandTestBase {
 
     @Test
     void replacesMatchingRowsWithoutQuotingThePredicate() throws IOException {
-        importRows("city,n\nLima,1\nOslo,2\n", "--replace-where", "city = 'Lima'").assertExitCode(0);
+        importRows("city,n\nLima,1\nOslo,2\n", "--replace-where", "city = 'Lima'")
+                .assertExitCode(0);
 
-        importRows("city,n\nOslo,3\n", "--replace-where", "city = 'Oslo'", "--idempotency-key", "job").assertExitCode(0);
-        importRows("city,n\nOslo,3\n", "--replace-where", "true", "--idempotency-key", "job").assertExitCode(5);
+        importRows("city,n\nOslo,3\n", "--replace-where", "city = 'Oslo'", "--idempotency-key", "job")
+                .assertExitCode(0);
+        importRows("city,n\nOslo,3\n", "--replace-where", "true", "--idempotency-key", "job")
+                .assertExitCode(5);
 
         assertThat(queryRows("SELECT list(n ORDER BY n) AS n FROM t")).contains("[1,3]");
         assertThat(runJson("history", database).parseJson(0).toString()).doesNotContain("Oslo");
@@ -68,12 +80,17 @@ class UpsertCommandTest extends TableCommandTestBase {
         importRows("n\n1\n", "--advance-offset", "topic/0=0:10").assertExitCode(0);
         importRows("n\n2\n", "--advance-offset", "topic/0=0:20").assertExitCode(3);
         importRows("n\n2\n", "--advance-offset", "topic/0=10:10").assertExitCode(2);
-        runJson("commit", database, "--table", "raw", "--advance-offset", "topic/0=10:30").assertExitCode(0);
+        runJson("commit", database, "--table", "raw", "--advance-offset", "topic/0=10:30")
+                .assertExitCode(0);
         runJson("offset", "set", database, "topic/0", 5, "--expected-value", 10).assertExitCode(3);
         runJson("offset", "set", database, "topic/0", 5).assertExitCode(0);
 
-        assertThat(runJson("offset", "list", database).parseJson(0).findValuesAsText("value")).containsExactly("5");
-        assertThat(runJson("offset", "list", database, "--at-version", 2).parseJson(0).findValuesAsText("value")).containsExactly("30");
+        assertThat(runJson("offset", "list", database).parseJson(0).findValuesAsText("value"))
+                .containsExactly("5");
+        assertThat(runJson("offset", "list", database, "--at-version", 2)
+                        .parseJson(0)
+                        .findValuesAsText("value"))
+                .containsExactly("30");
     }
 
     private CommandResult importRows(String content, String... options) throws IOException {

@@ -1,9 +1,7 @@
 package io.varve.cli.table;
+
 import com.google.common.base.Splitter;
 import io.varve.cli.command.OffsetOptions;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.output.Fields;
 import io.varve.client.Job;
@@ -14,11 +12,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "import", description = "Appends or upserts the rows of CSV, JSON, Parquet or Arrow files, in one new version.")
+@Command(
+        name = "import",
+        description = "Appends or upserts the rows of CSV, JSON, Parquet or Arrow files, in one new version.")
 public final class ImportCommand extends TableMutationCommand {
 
     @Parameters(index = "2..*", arity = "1..*", paramLabel = "FILE", description = "A file, or stdin for '-'.")
@@ -27,10 +29,16 @@ public final class ImportCommand extends TableMutationCommand {
     @Mixin
     private ImportArguments options = new ImportArguments();
 
-    @Option(names = "--upsert-key", paramLabel = "COLUMN,...", description = "Each row replaces the rows with equal values in these columns.")
+    @Option(
+            names = "--upsert-key",
+            paramLabel = "COLUMN,...",
+            description = "Each row replaces the rows with equal values in these columns.")
     private List<String> upsertKey = new ArrayList<>();
 
-    @Option(names = "--replace-where", paramLabel = "PREDICATE", description = "Deletes the rows that match this SQL condition, in the same version.")
+    @Option(
+            names = "--replace-where",
+            paramLabel = "PREDICATE",
+            description = "Deletes the rows that match this SQL condition, in the same version.")
     private @Nullable String replaceCondition;
 
     @Mixin
@@ -47,12 +55,18 @@ public final class ImportCommand extends TableMutationCommand {
                     job.getDatabase(),
                     target.table,
                     paths,
-                    options.toOptions().upsertKey(upsertKey.stream().flatMap(Splitter.on(',')::splitToStream).toList()).replaceWhere(replaceCondition),
+                    options.toOptions()
+                            .upsertKey(upsertKey.stream()
+                                    .flatMap(Splitter.on(',')::splitToStream)
+                                    .toList())
+                            .replaceWhere(replaceCondition),
                     offsets.applyTo(createWriteOptions("Import " + names)).withIdempotencyKey(getIdempotencyKey()),
                     progress::setProgress);
         }
         Fields result = describeCommit(imported.commit()).add("row_count", imported.rowCount());
-if (!upsertKey.isEmpty() || replaceCondition != null) { result.add("replaced_row_count", imported.replacedRowCount()); }
+        if (!upsertKey.isEmpty() || replaceCondition != null) {
+            result.add("replaced_row_count", imported.replacedRowCount());
+        }
         if (imported.blankRowCount() > 0) {
             result.add("skipped_blank_rows", imported.blankRowCount());
         }

@@ -1,10 +1,10 @@
 package io.varve.engine.shard;
-import com.google.protobuf.UInt64Value;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
 import io.varve.engine.index.IndexOptions;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
@@ -85,16 +85,16 @@ class ErasureTest {
     @MethodSource("getScenarios")
     void erasesDroppedDatabaseWithOpenTransaction(Load load, IndexOptions index, long seed) {
         startShard(seed, index);
-String offsetValue = commitOffset();
+        String offsetValue = commitOffset();
         commitSecrets();
         stageSecret("open");
-assertThat(findObjects(offsetValue)).anyMatch(key -> key.contains("/index/"));
+        assertThat(findObjects(offsetValue)).anyMatch(key -> key.contains("/index/"));
         execute(fixture.newRequest().setDropDatabase(DropDatabase.newBuilder().setForce(true)));
 
         awaitErasure(ShardFixture.DATABASE, load);
 
         assertThat(findObjects(SECRET)).isEmpty();
-assertThat(findObjects(offsetValue)).isEmpty();
+        assertThat(findObjects(offsetValue)).isEmpty();
         verifyNeighbor();
     }
 
@@ -251,7 +251,11 @@ assertThat(findObjects(offsetValue)).isEmpty();
         executeWithNeighbor(stageSecret("staged").newCommit(1, SECRET + "staged"));
         for (int index = 0; index < 20; index++) {
             Request.Builder upsert = newSecretCommit("flushed" + index);
-            upsert.getCommitBuilder().getChangesBuilder(0).getInsertionBuilder().addBoundsBuilder().setLower(ByteString.copyFromUtf8(SECRET + "key"));
+            upsert.getCommitBuilder()
+                    .getChangesBuilder(0)
+                    .getInsertionBuilder()
+                    .addBoundsBuilder()
+                    .setLower(ByteString.copyFromUtf8(SECRET + "key"));
             executeWithNeighbor(upsert);
             fixture.environment.runFor(Duration.ofSeconds(10));
         }
@@ -277,11 +281,11 @@ assertThat(findObjects(offsetValue)).isEmpty();
 
     /** Returns the stored bytes of the value. */
     private String commitOffset() {
-long value = 0x0123456789abcdefL;
+        long value = 0x0123456789abcdefL;
         Request.Builder request = fixture.newRequest();
         request.getCommitBuilder().addOffsetsBuilder().setName("offset").setValue(value);
- execute(request);
- return UInt64Value.of(value).toByteString().substring(1).toString(StandardCharsets.ISO_8859_1);
+        execute(request);
+        return UInt64Value.of(value).toByteString().substring(1).toString(StandardCharsets.ISO_8859_1);
     }
 
     private TestTransaction stageSecret(String suffix) {

@@ -1,8 +1,9 @@
 package io.varve.engine.shard;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DropDatabase;
@@ -21,8 +22,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,14 +44,24 @@ class OffsetTest {
             Request.Builder request = fixture.newRequest();
             switch (step % 50 == 49 ? 0 : random.nextInt(1, 17)) {
                 case 0 -> {
-                    commitRequest(request.setDropDatabase(DropDatabase.newBuilder().setForce(true)));
+                    commitRequest(
+                            request.setDropDatabase(DropDatabase.newBuilder().setForce(true)));
                     model.clear();
-                    model.put(commitRequest(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance())), Map.of());
+                    model.put(
+                            commitRequest(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance())),
+                            Map.of());
                 }
-                case 1, 2 -> model.put(commitRequest(request.setRestore(Restore.newBuilder().setVersion(version))), model.get(version));
-                case 3 -> taggedVersions.add(commitRequest(request.setCreateTag(CreateTag.newBuilder().setName("tag" + step).setVersion(version))));
+                case 1, 2 ->
+                    model.put(
+                            commitRequest(
+                                    request.setRestore(Restore.newBuilder().setVersion(version))),
+                            model.get(version));
+                case 3 ->
+                    taggedVersions.add(commitRequest(request.setCreateTag(
+                            CreateTag.newBuilder().setName("tag" + step).setVersion(version))));
                 case 4, 5 -> {
-                    commitRequest(request.setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(version)));
+                    commitRequest(request.setExpireVersions(
+                            ExpireVersions.newBuilder().setBeforeVersion(version)));
                     model.headMap(version).keySet().retainAll(taggedVersions);
                     fixture.environment.runFor(Duration.ofMinutes(2));
                 }
@@ -61,14 +70,18 @@ class OffsetTest {
                     Map<String, Long> values = new TreeMap<>(model.lastEntry().getValue());
                     String name = NAMES.get(random.nextInt(NAMES.size()));
                     long expectedValue = values.getOrDefault(name, 0L);
-                    assertThat(leader.execute(newChange(name, expectedValue + 1, 1)).getFailure().getCode()).isEqualTo(FailureCode.OFFSET_CONFLICT);
+                    assertThat(leader.execute(newChange(name, expectedValue + 1, 1))
+                                    .getFailure()
+                                    .getCode())
+                            .isEqualTo(FailureCode.OFFSET_CONFLICT);
                     values.put(name, random.nextInt(8) == 0 ? 0L : step);
                     model.put(commitRequest(newChange(name, expectedValue, values.get(name))), values);
                 }
             }
             String prefix = random.nextBoolean() ? "" : NAMES.get(random.nextInt(NAMES.size()));
             model.forEach((retained, values) -> assertThat(listOffsets(retained, prefix))
-                    .isEqualTo(Maps.filterEntries(values, entry -> entry.getKey().startsWith(prefix) && entry.getValue() != 0)));
+                    .isEqualTo(Maps.filterEntries(
+                            values, entry -> entry.getKey().startsWith(prefix) && entry.getValue() != 0)));
         }
     }
 
@@ -80,8 +93,14 @@ class OffsetTest {
         commitRequest(newChange("a", 5, 6).setIdempotencyKey("job"));
 
         assertThat(commitRequest(first)).isOne();
-        assertThat(leader.execute(newChange("a", 6, 7).setRequestId(first.getRequestId())).getFailure().getCode()).isEqualTo(FailureCode.REQUEST_ID_REUSED);
-        assertThat(leader.execute(newChange("a", 6, 7).setIdempotencyKey("job")).getFailure().getCode()).isEqualTo(FailureCode.ALREADY_COMMITTED);
+        assertThat(leader.execute(newChange("a", 6, 7).setRequestId(first.getRequestId()))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.REQUEST_ID_REUSED);
+        assertThat(leader.execute(newChange("a", 6, 7).setIdempotencyKey("job"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.ALREADY_COMMITTED);
     }
 
     private void startShard(long seed) {
@@ -91,7 +110,12 @@ class OffsetTest {
 
     private Request.Builder newChange(String name, long expectedValue, long value) {
         Request.Builder request = fixture.newCommit("block");
-        request.getCommitBuilder().addOffsetsBuilder().setName(name).setExpectedValue(expectedValue).setValue(value).setReset(true);
+        request.getCommitBuilder()
+                .addOffsetsBuilder()
+                .setName(name)
+                .setExpectedValue(expectedValue)
+                .setValue(value)
+                .setReset(true);
         return request;
     }
 
@@ -103,7 +127,8 @@ class OffsetTest {
 
     private Map<String, Long> listOffsets(long version, String prefix) {
         Map<String, Long> values = new TreeMap<>();
-        ListOffsets.Builder query = ListOffsets.newBuilder().setVersion(version).setPrefix(prefix).setLimit(2);
+        ListOffsets.Builder query =
+                ListOffsets.newBuilder().setVersion(version).setPrefix(prefix).setLimit(2);
         OffsetPage page;
         do {
             page = leader.execute(fixture.newRequest().setListOffsets(query)).getOffsetPage();

@@ -55,13 +55,18 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
 
     public static void main(String[] arguments) {
         Map<String, Object> properties = new HashMap<>(Map.of(
-                "bootstrap.servers", arguments[2],
-                "group.id", "varve-" + arguments[1],
+                "bootstrap.servers",
+                arguments[2],
+                "group.id",
+                "varve-" + arguments[1],
                 // The group only assigns partitions. The offsets are in Varve.
-                "enable.auto.commit", false,
+                "enable.auto.commit",
+                false,
                 // Fails, and skips nothing, if Kafka has deleted records that were not stored.
-                "auto.offset.reset", "none",
-                "isolation.level", "read_committed"));
+                "auto.offset.reset",
+                "none",
+                "isolation.level",
+                "read_committed"));
         for (int index = 4; index < arguments.length; index++) {
             String[] property = arguments[index].split("=", 2);
             properties.put(property[0], property[1]);
@@ -134,7 +139,9 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
         while (true) {
             try {
                 storedOffsets.clear();
-                database.getSnapshot().listOffsets(topic + "/").forEach(offset -> storedOffsets.put(offset.name(), offset.value()));
+                database.getSnapshot()
+                        .listOffsets(topic + "/")
+                        .forEach(offset -> storedOffsets.put(offset.name(), offset.value()));
                 return;
             } catch (UnavailableException | VersionExpiredException e) {
                 System.err.println("Reading the offsets again after " + e);

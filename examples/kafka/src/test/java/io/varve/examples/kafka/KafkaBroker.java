@@ -27,10 +27,20 @@ record KafkaBroker(String address, JavaProcess process) implements AutoCloseable
                 offsets.topic.num.partitions=1
                 group.initial.rebalance.delay.ms=0
                 group.min.session.timeout.ms=1000
-                """.formatted(port, port + 1, directory.resolve("kafka"))).toString();
+                """.formatted(
+                                port, port + 1, directory.resolve("kafka")))
+                .toString();
         try (JavaProcess format = startJava(
-                directory, "kafka.tools.StorageTool", "format", "--cluster-id", Uuid.randomUuid().toString(), "--config", configuration)) {
-            assertThat(format.waitForExit(Duration.ofMinutes(2))).as(format::readLogTail).isZero();
+                directory,
+                "kafka.tools.StorageTool",
+                "format",
+                "--cluster-id",
+                Uuid.randomUuid().toString(),
+                "--config",
+                configuration)) {
+            assertThat(format.waitForExit(Duration.ofMinutes(2)))
+                    .as(format::readLogTail)
+                    .isZero();
         }
         return new KafkaBroker("127.0.0.1:" + port, startJava(directory, "kafka.Kafka", configuration));
     }

@@ -80,12 +80,15 @@ class KafkaToTableTest {
     @BeforeEach
     void startServers() throws Exception {
         broker = KafkaBroker.start(directory);
-        cluster = LocalCluster.start(new ClusterConfig(directory).nodeCount(2).shardCount(1).profile(LatencyProfile.EXPRESS));
+        cluster = LocalCluster.start(
+                new ClusterConfig(directory).nodeCount(2).shardCount(1).profile(LatencyProfile.EXPRESS));
         client = VarveClient.connect(cluster.getEndpoints());
         client.createDatabase("acme");
         database = client.getDatabase("acme");
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.address()))) {
-            admin.createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1))).all().get();
+            admin.createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1)))
+                    .all()
+                    .get();
         }
     }
 
@@ -98,7 +101,8 @@ class KafkaToTableTest {
     void storesEveryRecordExactlyOnce() throws Exception {
         try (Producer<byte[], byte[]> producer = new KafkaProducer<>(
                 Map.of("bootstrap.servers", broker.address()), new ByteArraySerializer(), new ByteArraySerializer())) {
-            Future<?> production = executor.scheduleWithFixedDelay(() -> sendRecords(producer), 0, 10, TimeUnit.MILLISECONDS);
+            Future<?> production =
+                    executor.scheduleWithFixedDelay(() -> sendRecords(producer), 0, 10, TimeUnit.MILLISECONDS);
             for (int index = 0; index < 3; index++) {
                 consumers.add(startConsumer("group"));
             }
@@ -106,7 +110,11 @@ class KafkaToTableTest {
             Future<?> maintenance = executor.scheduleWithFixedDelay(this::compactAndExpire, 0, 1, TimeUnit.SECONDS);
             for (int round = 0; round < ROUND_COUNT; round++) {
                 for (Runnable fault : List.<Runnable>of(
-                        this::replaceConsumer, this::pauseConsumer, this::killLeader, this::runSecondGroup, this::restoreVersion)) {
+                        this::replaceConsumer,
+                        this::pauseConsumer,
+                        this::killLeader,
+                        this::runSecondGroup,
+                        this::restoreVersion)) {
                     fault.run();
                     waitForProgress();
                 }
@@ -121,10 +129,14 @@ class KafkaToTableTest {
         }
         waitForProgress();
 
-        assertThat(readValues(database.getSnapshot())).isEqualTo(LongStream.range(0, sentCount.get()).toArray());
+        assertThat(readValues(database.getSnapshot()))
+                .isEqualTo(LongStream.range(0, sentCount.get()).toArray());
         assertThat(mergedBlockCount).hasPositiveValue();
-        assertThat(database.listHistoryFrom(0).limit(1).toList().get(0).version()).isPositive();
-        System.out.printf("%d records in %d versions; %d blocks merged%n", sentCount.get(), database.getSnapshot().getVersion(), mergedBlockCount.get());
+        assertThat(database.listHistoryFrom(0).limit(1).toList().get(0).version())
+                .isPositive();
+        System.out.printf(
+                "%d records in %d versions; %d blocks merged%n",
+                sentCount.get(), database.getSnapshot().getVersion(), mergedBlockCount.get());
     }
 
     private void replaceConsumer() {
@@ -152,7 +164,8 @@ class KafkaToTableTest {
     /** Kafka gives every partition to this consumer too, so only the offsets keep it from storing records twice. */
     private void runSecondGroup() {
         try (JavaProcess consumer = startConsumer("second-" + startedCount)) {
-            Polling.waitUntil("an offset conflict", TIMEOUT, () -> consumer.readLogTail().contains("OffsetConflictException"));
+            Polling.waitUntil(
+                    "an offset conflict", TIMEOUT, () -> consumer.readLogTail().contains("OffsetConflictException"));
             waitForRecords(sentCount.get() + 1000);
         }
     }
@@ -167,12 +180,14 @@ class KafkaToTableTest {
 
     private void sendRecords(Producer<byte[], byte[]> producer) {
         for (int index = 0; index < 5 * PARTITION_COUNT; index++) {
-            producer.send(new ProducerRecord<>(TOPIC, index % PARTITION_COUNT, null, Longs.toByteArray(sentCount.getAndIncrement())));
+            producer.send(new ProducerRecord<>(
+                    TOPIC, index % PARTITION_COUNT, null, Longs.toByteArray(sentCount.getAndIncrement())));
         }
     }
 
     private void compactAndExpire() {
-        mergedBlockCount.addAndGet(new Table(database, TOPIC).compactBlocks(WriteOptions.DEFAULT).removedBlockCount());
+        mergedBlockCount.addAndGet(
+                new Table(database, TOPIC).compactBlocks(WriteOptions.DEFAULT).removedBlockCount());
         database.expireVersions(ExpiryRule.keepVersions(200));
     }
 
@@ -182,8 +197,16 @@ class KafkaToTableTest {
                 "consumer-" + startedCount,
                 KafkaToTable.class,
                 List.of("--add-opens=java.base/java.nio=ALL-UNNAMED", "-Xmx256m", "-XX:+UseSerialGC"),
-                List.of(cluster.getEndpoints(), "acme", broker.address(), TOPIC, "group.id=" + group,
-                        "max.poll.records=" + batchSize, "group.protocol=classic", "session.timeout.ms=2000", "heartbeat.interval.ms=300"));
+                List.of(
+                        cluster.getEndpoints(),
+                        "acme",
+                        broker.address(),
+                        TOPIC,
+                        "group.id=" + group,
+                        "max.poll.records=" + batchSize,
+                        "group.protocol=classic",
+                        "session.timeout.ms=2000",
+                        "heartbeat.interval.ms=300"));
     }
 
     private void waitForProgress() {
@@ -193,7 +216,10 @@ class KafkaToTableTest {
     private void waitForRecords(long recordCount) {
         Polling.waitUntil("offsets that total " + recordCount, TIMEOUT, () -> {
             consumers.forEach(JavaProcess::checkAlive);
-            return database.getSnapshot().listOffsets("").stream().mapToLong(OffsetInfo::value).sum() >= recordCount;
+            return database.getSnapshot().listOffsets("").stream()
+                            .mapToLong(OffsetInfo::value)
+                            .sum()
+                    >= recordCount;
         });
     }
 
@@ -202,7 +228,8 @@ class KafkaToTableTest {
         LongStream.Builder values = LongStream.builder();
         for (RowBlock block : table.scanBlocks(List.of())) {
             try (BufferAllocator allocator = new RootAllocator();
-                    VectorSchemaRoot rows = block.readRows(List.of(table.getSchema().getColumn("value")), allocator)) {
+                    VectorSchemaRoot rows =
+                            block.readRows(List.of(table.getSchema().getColumn("value")), allocator)) {
                 for (int row = 0; row < rows.getRowCount(); row++) {
                     values.add(Longs.fromByteArray(((VarBinaryVector) rows.getVector(0)).get(row)));
                 }
