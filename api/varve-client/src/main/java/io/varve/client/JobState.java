@@ -195,6 +195,10 @@ final class JobState {
             hasSuccessfulAttempt = true;
         } else if (Failures.isUnrecordedConflict(failure)) {
             hasUnrecordedAttempt = true;
+            if (initialOutcome == null && isRepeatable()) {
+                // The run began with this attempt.
+                initialOutcome = OutcomeReport.newBuilder().setLogPosition(failure.getLogPosition()).build();
+            }
         } else {
             switch (failure.getOutcomeClass()) {
                 case UNCERTAIN, UNRECOGNIZED -> hasUncertainAttempt = true;

@@ -42,7 +42,11 @@ final class ArrayValidator {
         }
     }
 
-    private static void checkBuffers(ArrowArray array) {
+    /** Checks that every value lies within the buffers of {@code array}, whose offsets have 32 bits. */
+    static void checkBuffers(ArrowArray array) {
+        if (array.buffers().isEmpty()) {
+            return;
+        }
         long length = array.length();
         array.children().forEach(ArrayValidator::checkBuffers);
         checkSize(array.buffers().get(0), array.nullCount() == 0 ? 0 : length);
@@ -55,6 +59,10 @@ final class ArrayValidator {
                         child.length(),
                         childLength);
             }
+        } else if (array.getType() instanceof ArrowType.FixedSizeBinary bytes) {
+            // Arrow's layouts truncate a bit width to 16 bits.
+            checkArgument(bytes.getByteWidth() > 0, "values of %s bytes", bytes.getByteWidth());
+            checkSize(array.getValues(), 8 * Math.min(length * bytes.getByteWidth(), Integer.MAX_VALUE));
         } else if (!array.isVariableWidth() && array.children().isEmpty()) {
             checkSize(array.getValues(), length * ArrowTypes.getBitWidth(array.getType()));
         } else if (length > 0) {

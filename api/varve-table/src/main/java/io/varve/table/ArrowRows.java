@@ -1,5 +1,6 @@
 package io.varve.table;
 
+import java.util.function.BiPredicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
@@ -63,7 +64,7 @@ public final class ArrowRows {
             if (!ArrowTypes.hasLayout(source.getField(), column.type())) {
                 ColumnType sourceType = ArrowTypes.inferType(source.getField(), dictionaries);
                 checkArgument(
-                        isConvertible(sourceType, column.type()),
+                        isConvertible(sourceType, column.type(), (from, to) -> false),
                         "Column '%s' has values of type %s; expected %s",
                         column.name(),
                         sourceType,
@@ -132,19 +133,20 @@ public final class ArrowRows {
         }
     }
 
-    private static boolean isConvertible(ColumnType source, ColumnType target) {
-        if (source.canWidenTo(target) || (source.equals(ColumnType.VARCHAR) && !target.equals(ColumnType.BLOB))) {
+    /** {@code isAlsoAllowed} accepts further pairs of types, at any depth. */
+    static boolean isConvertible(ColumnType source, ColumnType target, BiPredicate<ColumnType, ColumnType> isAlsoAllowed) {
+        if (source.canWidenTo(target) || isAlsoAllowed.test(source, target) || (source.equals(ColumnType.VARCHAR) && !target.equals(ColumnType.BLOB))) {
             return true;
         }
         if (source.hasElements() && target.hasElements()) {
-            return isConvertible(source.getChildType(0), target.getChildType(0));
+            return isConvertible(source.getChildType(0), target.getChildType(0), isAlsoAllowed);
         }
         return source.isNested()
                 && source.getArrowType().equals(target.getArrowType())
                 && source.getChildren().stream()
                         .allMatch(child -> target.getChildren().stream()
                                 .anyMatch(other -> other.name().equals(child.name())
-                                        && isConvertible(child.type(), other.type())));
+                                        && isConvertible(child.type(), other.type(), isAlsoAllowed)));
     }
 
     /** {@code writer} fills the empty vector of each column index. Values that it omits are null. */

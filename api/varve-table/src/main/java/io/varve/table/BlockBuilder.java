@@ -30,6 +30,22 @@ final class BlockBuilder implements AutoCloseable {
                 new Schema(columns.stream().map(Column::toField).toList()), allocator);
     }
 
+    static boolean fitsOneBlock(VectorSchemaRoot rows) {
+        return countBits(rows.getFieldVectors(), 0, rows.getRowCount()) <= 8L * TARGET_BYTES;
+    }
+
+    /** Encodes {@code rows} as {@code columns}, on the calling thread. */
+    static List<EncodedBlock> encodeBlocks(VectorSchemaRoot rows, List<Column> columns, BufferAllocator allocator) {
+        List<EncodedBlock> blocks = new ArrayList<>();
+        for (int start = 0; start < rows.getRowCount(); ) {
+            try (BlockBuilder builder = new BlockBuilder(columns, allocator)) {
+                start += builder.appendRows(rows, start, /* isImmutable= */ false);
+                blocks.add(EncodedBlock.encodeRows(builder.buildRows()));
+            }
+        }
+        return blocks;
+    }
+
     boolean isEmpty() {
         return rowCount == 0;
     }

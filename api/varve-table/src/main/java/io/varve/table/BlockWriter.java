@@ -33,7 +33,7 @@ final class BlockWriter implements AutoCloseable {
     }
 
     void writeRows(VectorSchemaRoot rows, boolean isImmutable) {
-        checkFields(rows.getSchema().getFields());
+        checkFields(schema, rows.getSchema().getFields());
         int start = 0;
         while (start < rows.getRowCount()) {
             start += builder.appendRows(rows, start, isImmutable);
@@ -80,7 +80,7 @@ final class BlockWriter implements AutoCloseable {
         allocator.close();
     }
 
-    private void checkFields(List<Field> fields) {
+    static void checkFields(TableSchema schema, List<Field> fields) {
         List<Column> columns = schema.columns();
         if (fields.size() != columns.size()
                 || !IntStream.range(0, fields.size())

@@ -1,5 +1,9 @@
 package io.varve.table;
 
+import org.apache.arrow.vector.types.pojo.Schema;
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+import java.util.List;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.varve.protocol.BlockCodec;
 import java.io.IOException;
@@ -16,24 +20,32 @@ final class EncodedBlock {
     final byte[] content;
     final byte[] metadata;
 
-    private EncodedBlock(byte[] content, byte[] metadata) {
+    private EncodedBlock(byte[] content) {
         this.content = content;
-        this.metadata = metadata;
+        metadata = BlockStatistics.computeMetadata(ArrowBlock.parseContent(content, content.length));
     }
 
     static EncodedBlock encodeRows(VectorSchemaRoot rows) {
         // The first pass only measures, so that the second copies each value once.
         ByteBuffer content = ByteBuffer.allocate(writeStream(rows, bytes -> bytes.position(bytes.limit())));
         writeStream(rows, content::put);
-        return new EncodedBlock(
-                content.array(),
-                BlockStatistics.computeMetadata(ArrowBlock.parseContent(content.array(), content.limit())));
+        return new EncodedBlock(content.array());
+    }
+
+    /** Returns the same rows under the names of {@code columns}. */
+    EncodedBlock renameColumns(List<Column> columns) {
+        Schema schema = new Schema(columns.stream().map(Column::toField).toList());
+        return new EncodedBlock(Bytes.concat(schema.serializeAsMessage(), Arrays.copyOfRange(content, getBatchOffset(), content.length)));
+    }
+
+    private int getBatchOffset() {
+        ByteBuffer buffer = ByteBuffer.wrap(content);
+        return ArrowMessages.readMessageSize(buffer) + buffer.position();
     }
 
     /** Omits the schema message, whose stored names a repeated run of a job may be unable to look up. */
     String hashRows() {
-        ByteBuffer input = ByteBuffer.wrap(content);
-        int start = ArrowMessages.readMessageSize(input) + input.position();
+        int start = getBatchOffset();
         return HexFormat.of()
                 .formatHex(BlockCodec.encodeHash(
                                 Hashing.xxh3_128().hashBytesTo128Bits(content, start, content.length - start))

@@ -89,7 +89,7 @@ public final class RowBlock {
                     allocator,
                     column -> isSparse
                             && column.type().isNested()
-                            && findStoredColumn(block, column).isEmpty());
+                            && findStoredColumn(schema, block, column).isEmpty());
             BufferPool.releaseBuffer(content.array());
             return rows;
         } catch (IllegalArgumentException | InexactValueException e) {
@@ -104,7 +104,7 @@ public final class RowBlock {
                         loadedColumns,
                         getRowCount(),
                         allocator,
-                        (vector, index) -> readColumn(block, loadedColumns.get(index), vector))
+                        (vector, index) -> readColumn(schema, block, loadedColumns.get(index), vector))
                 .getFieldVectors()
                 .iterator();
         List<FieldVector> vectors = new ArrayList<>();
@@ -113,14 +113,14 @@ public final class RowBlock {
         return new VectorSchemaRoot(columns.stream().map(Column::toField).toList(), vectors, getRowCount());
     }
 
-    private Optional<Column> findStoredColumn(ArrowBlock block, Column column) {
+    static Optional<Column> findStoredColumn(StoredSchema schema, ArrowBlock block, Column column) {
         return schema.getStoredColumns(column.name()).stream()
                 .filter(stored -> block.getColumns().containsKey(stored.name()))
                 .findFirst();
     }
 
-    private void readColumn(ArrowBlock block, Column column, FieldVector target) {
-        Column stored = findStoredColumn(block, column).orElse(null);
+    static void readColumn(StoredSchema schema, ArrowBlock block, Column column, FieldVector target) {
+        Column stored = findStoredColumn(schema, block, column).orElse(null);
         if (stored == null) {
             return;
         }

@@ -33,16 +33,18 @@ final class ScalarConverter {
             checkArgument(type.equals(ColumnType.BLOB), "%s cannot be read as %s", source.getField(), type);
             return bytes::get;
         }
-        if (source instanceof FloatingPointVector numbers) {
-            return index -> ScalarText.encodeFloatingPoint(numbers.getValueAsDouble(index), type);
-        }
         if (type.getKind() == Kind.FLOATING_POINT) {
-            return index ->
-                    ScalarText.encodeFloatingPoint(readNumber(source, index).doubleValue(), type);
+            return index -> convertToFloatingPoint(source, index, column);
         }
         if (type.getKind() == Kind.INTEGER || type.getKind() == Kind.DECIMAL) {
             FixedPoint encoding = FixedPoint.ofType(type);
-            return index -> encoding.encodeValue(readNumber(source, index));
+            return index -> {
+                try {
+                    return encoding.encodeValue(readNumber(source, index));
+                } catch (IllegalArgumentException e) {
+                    throw new InexactValueException(column, formatNumber(source, index));
+                }
+            };
         }
         if (source instanceof IntervalYearVector months) {
             return index -> ScalarText.encodeInterval(months.get(index), 0, BigDecimal.ZERO);
@@ -56,7 +58,31 @@ final class ScalarConverter {
         return index -> convertTime((BaseFixedWidthVector) source, index, column);
     }
 
+    private static byte[] convertToFloatingPoint(FieldVector source, int index, Column column) {
+        BigDecimal exact = source instanceof FloatingPointVector ? null : readNumber(source, index);
+        double value = exact == null ? ((FloatingPointVector) source).getValueAsDouble(index) : exact.doubleValue();
+        if ((exact != null && convertToDecimal(value).compareTo(exact) != 0)
+                || (column.type().equals(ColumnType.FLOAT) && (float) value != value && !Double.isNaN(value))) {
+            throw new InexactValueException(column, formatNumber(source, index));
+        }
+        return ScalarText.encodeFloatingPoint(value, column.type());
+    }
+
+    /** A fraction counts as its shortest text. Throws {@link NumberFormatException} unless {@code value} is finite. */
+    private static BigDecimal convertToDecimal(double value) {
+        return value == Math.rint(value) ? new BigDecimal(value) : BigDecimal.valueOf(value);
+    }
+
+    private static String formatNumber(FieldVector source, int index) {
+        return source instanceof FloatingPointVector numbers
+                ? Double.toString(numbers.getValueAsDouble(index))
+                : readNumber(source, index).toPlainString();
+    }
+
     private static BigDecimal readNumber(FieldVector source, int index) {
+        if (source instanceof FloatingPointVector numbers) {
+            return convertToDecimal(numbers.getValueAsDouble(index));
+        }
         if (source instanceof UInt8Vector unsigned) {
             return new BigDecimal(unsigned.getObjectNoOverflow(index));
         }

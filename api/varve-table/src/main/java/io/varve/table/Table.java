@@ -1,5 +1,8 @@
 package io.varve.table;
 
+import org.apache.arrow.vector.VectorSchemaRoot;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
@@ -21,10 +24,12 @@ public final class Table {
 
     private final Database database;
     private final String name;
+    private final BatchAppender batchAppender;
 
     public Table(Database database, String name) {
         this.database = database;
         this.name = name;
+        batchAppender = new BatchAppender(database, name);
     }
 
     /** Creates the table with no rows, or throws {@link TableException} if it exists. */
@@ -78,6 +83,26 @@ public final class Table {
     /** Removes a column from the schema. Its values stay in each block until a delete or a compaction rewrites that block. */
     public CommitResult dropColumn(String column, WriteOptions options) {
         return changeSchema(List.of("drop-column", name, column), options, schema -> schema.dropColumn(column));
+    }
+
+    /**
+     * Appends {@code rows}, which have any of the table's columns, as one version, and creates the table if it is absent. Up to
+     * one block of rows takes one call to the cluster. Keep this object between appends, because it remembers the schema. An
+     * interrupt does not end the wait for the outcome.
+     *
+     * @throws TableException if the table lacks a column of {@code rows}, or has another type for it
+     */
+    public CommitResult append(VectorSchemaRoot rows, WriteOptions options) {
+        try {
+            return appendAsync(rows, options).join();
+        } catch (CompletionException e) {
+            return BatchAppender.rethrowCause(e);
+        }
+    }
+
+    /** Like {@link #append}. It returns once it has copied {@code rows}, or if they exceed one block, after the commit. */
+    public CompletableFuture<CommitResult> appendAsync(VectorSchemaRoot rows, WriteOptions options) {
+        return batchAppender.appendRows(rows, options);
     }
 
     /**

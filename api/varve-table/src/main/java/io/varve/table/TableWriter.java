@@ -14,7 +14,7 @@ public final class TableWriter {
     private final @Nullable UpsertKeys keys;
     private final BlockWriter writer;
     // A key stores the digest of these forever, so their text must not change between releases.
-    private final List<String> arguments = new ArrayList<>();
+    private final List<String> arguments;
     private long rowCount;
 
     /** {@code keyColumns} is null for an append. */
@@ -24,12 +24,15 @@ public final class TableWriter {
         this.schema = schema;
         storedColumns = edit.mapToStoredColumns(schema);
         keys = keyColumns == null ? null : new UpsertKeys(schema, storedColumns, keyColumns);
-        arguments.add(keys == null ? "append" : "upsert " + keys.getNames());
-        arguments.add(edit.getName());
-        schema.columns()
-                .forEach(column ->
-                        arguments.add(column.name() + "=" + column.type().toSql()));
+        arguments = listArguments(keys == null ? "append" : "upsert " + keys.getNames(), edit.getName(), schema);
         writer = new BlockWriter(schema, storedColumns, this::addBlock);
+    }
+
+    /** Returns a mutable list of the arguments that precede the hashes of the rows. */
+    static List<String> listArguments(String operation, String table, TableSchema schema) {
+        List<String> arguments = new ArrayList<>(List.of(operation, table));
+        schema.columns().forEach(column -> arguments.add(column.name() + "=" + column.type().toSql()));
+        return arguments;
     }
 
     /** Copies {@code rows}, which must have the names, types and column order of the writer's schema. */

@@ -29,6 +29,9 @@ public final class Limits {
     public static final int MAX_MESSAGE_BYTES = 4096;
     public static final int MAX_REQUEST_BYTES = 64 << 20;
 
+    /** Counts the Arrow data that a node encodes for one request, in one turn of a worker thread. */
+    public static final int MAX_ROWS_BYTES = 8 << 20;
+
     /** Counts the content of all blocks that a request carries. */
     public static final int MAX_UNCOMPRESSED_REQUEST_BYTES = 1 << 30;
 

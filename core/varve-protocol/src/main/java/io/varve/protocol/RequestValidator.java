@@ -42,6 +42,8 @@ public final class RequestValidator {
         }
         switch (request.getOperationCase()) {
             case COMMIT -> validateCommit(request.getCommit());
+            case COMMIT_ROWS -> validateCommit(request.getCommitRows().getCommit());
+            case READ_ROWS -> validateName("Table name", request.getReadRows().getTable());
             case LIST_BLOCKS ->
                 validateName("Table name", request.getListBlocks().getTable());
             case READ_BLOCK -> validateName("Table name", request.getReadBlock().getTable());
@@ -79,6 +81,7 @@ public final class RequestValidator {
             default -> {}
         }
         TransactionValidator.validateRequest(request);
+        checkLimit("Size in bytes of the rows", Requests.getRows(request).size(), Limits.MAX_ROWS_BYTES);
         validateChanges(Requests.getChanges(request), request.getInternal().getUploadsCount() > 0);
         if (!request.hasInternal()) {
             // The timeout differs between attempts, so validity must not depend on it.
@@ -110,7 +113,7 @@ public final class RequestValidator {
 
     private static void validateIdentity(Request request) {
         boolean acceptsKey =
-                request.hasCommit() || request.hasRestore() || request.hasGetOutcome() || request.hasResolve();
+                request.hasCommit() || request.hasCommitRows() || request.hasRestore() || request.hasGetOutcome() || request.hasResolve();
         if (!request.getIdempotencyKey().isEmpty()) {
             checkArgument(acceptsKey, "Operation %s takes no idempotency_key", request.getOperationCase());
             validateName("Idempotency key", request.getIdempotencyKey());

@@ -1,5 +1,6 @@
 package io.varve.protocol;
 
+import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -49,6 +50,8 @@ public final class Requests {
             case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Kind.READ;
             case CREATE_TAG, DELETE_TAG, RESTORE, EXPIRE_VERSIONS -> Kind.MUTATION;
             case LIST_TAGS, LIST_OFFSETS, WATCH, ESTIMATE_RELEASE, GET_ERASURE -> Kind.READ;
+            case COMMIT_ROWS -> Kind.MUTATION;
+            case ENCODE_ROWS, READ_ROWS -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
             case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->
                 Kind.READ;
@@ -76,7 +79,7 @@ public final class Requests {
         return getKind(request) == Kind.READ
                 && !(request.hasGetSnapshot()
                         || request.hasGetOutcome()
-                        || request.hasReadBlock()
+                        || request.hasReadBlock() || request.hasEncodeRows() || request.hasReadRows()
                         || request.hasWatch());
     }
 
@@ -138,6 +141,11 @@ public final class Requests {
         return request.hasStageBatch()
                 ? request.getStageBatch().getBatch().getChangesList()
                 : request.getCommit().getChangesList();
+    }
+
+    /** Returns the Arrow data that {@code request} carries for a node to encode. */
+    public static ByteString getRows(Request request) {
+        return request.hasCommitRows() ? request.getCommitRows().getRows() : request.getEncodeRows().getRows();
     }
 
     /** Returns the compressed size of the blocks that {@code request} carries. */

@@ -76,7 +76,7 @@ final class RequestMetrics implements GuardedHandler.ResponseListener {
         requireNonNull(mutations.get(outcome)).inc();
         if (outcome != MutationOutcome.APPLIED) {
             outcomeLog.recordOutcome(outcome, request, response);
-        } else if (request.hasCommit()) {
+        } else if (request.hasCommit() || request.hasCommitRows()) {
             commitDuration.observe(Unit.nanosToSeconds(durationNanos));
             busiestDatabases.recordCommit(request.getDatabase());
         }

@@ -240,7 +240,7 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     }
 
     private static int estimateResponseSize(Request request) {
-        if (request.hasReadBlock()) {
+        if (request.hasReadBlock() || request.hasReadRows() || request.hasEncodeRows()) {
             return Limits.MAX_BLOCK_METADATA_BYTES + (request.hasInternal() ? 0 : getMaxBlockSize(request));
         }
         return switch (Requests.getKind(request)) {

@@ -70,6 +70,8 @@ public final class Authorizer {
             case COMMIT, GET_LOG_POSITION, RESOLVE, CREATE_TAG, RESTORE -> Permission.WRITE;
             // Deleting a tag can expire its version, and a writer must not be able to destroy history.
             case CREATE_DATABASE, DROP_DATABASE, DELETE_TAG, EXPIRE_VERSIONS -> Permission.ADMIN;
+            case COMMIT_ROWS, ENCODE_ROWS -> Permission.WRITE;
+            case READ_ROWS -> Permission.READ;
             case PEER -> Permission.NODE;
         };
     }

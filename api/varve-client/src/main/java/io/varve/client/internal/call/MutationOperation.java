@@ -128,7 +128,9 @@ public final class MutationOperation implements Operation, Waiter {
     private void handleResponse(Response lastResponse, boolean hasUncertainAttempt) {
         Verdict verdict = OutcomeClassifier.classifyResponse(lastResponse, hasKey, hasCallerId, hasUncertainAttempt);
         switch (verdict) {
-            case SUCCEEDED, REJECTED, RETRYABLE_CONFLICT, IDENTITY_REUSED -> complete(lastResponse);
+            case SUCCEEDED, REJECTED, IDENTITY_REUSED -> complete(lastResponse);
+            // The job's next attempt must carry the same position (R10).
+            case RETRYABLE_CONFLICT -> complete(Failures.newResponse(lastResponse.getFailure().toBuilder().setLogPosition(request.getLogPosition())));
             case KEY_UNRESOLVED -> resolveIdentity(lastResponse, RetryLoop::start);
             case UNCERTAIN -> completeAsUncertain(lastResponse.getFailure());
         }

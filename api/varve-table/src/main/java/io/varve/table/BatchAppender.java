@@ -1,0 +1,159 @@
+package io.varve.table;
+
+import java.util.ArrayList;
+import io.varve.protocol.runtime.Futures;
+import com.google.common.base.Throwables;
+import io.varve.client.CommitBuilder;
+import io.varve.client.CommitResult;
+import io.varve.client.Database;
+import io.varve.client.Job;
+import io.varve.client.NotFoundException;
+import io.varve.client.Snapshot;
+import io.varve.client.TableInfo;
+import io.varve.client.VersionConflictException;
+import io.varve.protocol.v1.FailureCode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends up to one block of rows with one call. The commit names the table's last known metadata, and only the leader's
+ * refusal of that makes it read the table. Thread-safe.
+ */
+final class BatchAppender {
+    /** Resolving a failed job blocks, which the thread that completes a call must not. */
+    private static final Executor FAILURE_EXECUTOR = new ForkJoinPool(16);
+
+    private final Database database;
+    private final String table;
+    private volatile @Nullable Target lastTarget;
+
+    /** How a table with {@code metadata} stores rows that have {@code arrowSchema}. */
+    private static final class Target {
+        final Schema arrowSchema;
+        final TableSchema schema;
+        final List<Column> storedColumns;
+        final byte[] metadata;
+
+        Target(Schema arrowSchema, TableSchema schema, @Nullable TableSnapshot base) {
+            this.arrowSchema = arrowSchema;
+            this.schema = schema;
+            storedColumns = base == null ? schema.columns() : base.mapToStoredColumns(schema);
+            metadata = base == null ? schema.toMetadata() : base.getMetadata();
+        }
+    }
+
+    BatchAppender(Database database, String table) {
+        this.database = database;
+        this.table = table;
+    }
+
+    CompletableFuture<CommitResult> appendRows(VectorSchemaRoot rows, WriteOptions options) {
+        Job job = options.newJob(database);
+        try {
+            return job.runSteps(() -> startAppend(job, rows, options));
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<CommitResult> startAppend(Job job, VectorSchemaRoot rows, WriteOptions options) {
+        Target target = getTarget(rows.getSchema());
+        if (!BlockBuilder.fitsOneBlock(rows)) {
+            try (TableTransaction transaction = new TableTransaction(job)) {
+                transaction.newAppend(table, target.schema).writeImmutableRows(rows);
+                transaction.commit(options);
+return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
+            }
+        }
+        Run run;
+        try (BufferAllocator allocator = new RootAllocator()) {
+            run = new Run(job, options, target, BlockBuilder.encodeBlocks(rows, target.storedColumns, allocator));
+        }
+        return run.sendCommit(target, null)
+                .exceptionallyCompose(
+                        error -> CompletableFuture.supplyAsync(() -> job.runSteps(() -> rethrowCause(error)), FAILURE_EXECUTOR));
+    }
+
+    /** At first it assumes that the table has exactly the columns of the rows. */
+    private Target getTarget(Schema arrowSchema) {
+        Target target = lastTarget;
+        if (target == null || !target.arrowSchema.equals(arrowSchema)) {
+            TableSchema schema = ArrowRows.inferSchema(arrowSchema, ArrowRows.NO_DICTIONARIES);
+            BlockWriter.checkFields(schema, arrowSchema.getFields());
+            target = new Target(arrowSchema, schema, null);
+            lastTarget = target;
+        }
+        return target;
+    }
+
+    static <T> T rethrowCause(Throwable error) {
+        Throwables.throwIfUnchecked(Futures.unwrapCause(error));
+        throw new CompletionException(error);
+    }
+
+    private final class Run {
+        private final Job job;
+        private final WriteOptions options;
+        private final Target firstTarget;
+        private final List<EncodedBlock> blocks;
+
+        Run(Job job, WriteOptions options, Target firstTarget, List<EncodedBlock> blocks) {
+            this.job = job;
+            this.options = options;
+            this.firstTarget = firstTarget;
+            this.blocks = blocks;
+            List<String> arguments = TableWriter.listArguments("append", table, firstTarget.schema);
+            if (job.isRepeatable()) {
+                blocks.forEach(block -> arguments.add(block.hashRows()));
+            }
+            job.setArguments(options.addOffsetsTo(arguments));
+            job.enableConflictRetries();
+        }
+
+        /** Creates the table if {@code snapshotWithoutTable} is not null. */
+        CompletableFuture<CommitResult> sendCommit(Target target, @Nullable Snapshot snapshotWithoutTable) {
+            CommitBuilder commit = options.applyTo(job.getDatabase().newCommit());
+            if (snapshotWithoutTable == null) {
+                commit.expectTableMetadata(table, target.metadata);
+            } else {
+                commit.expectTablesUnchanged(snapshotWithoutTable.getVersion(), table)
+                        .setRequiredTableMetadata(table, target.metadata);
+            }
+            for (EncodedBlock block : blocks) {
+                EncodedBlock stored = target.storedColumns.equals(firstTarget.storedColumns)
+                        ? block
+                        : block.renameColumns(target.storedColumns);
+                commit.addBlock(table, stored.content, stored.metadata, BlockSections::compressContent);
+            }
+            return commit.commitAsync()
+                    .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof VersionConflictException
+                            ? database.getSnapshotAsync().thenCompose(this::retryCommit)
+                            : CompletableFuture.failedFuture(error));
+        }
+
+        private CompletableFuture<CommitResult> retryCommit(Snapshot snapshot) {
+            return snapshot.getTableAsync(table)
+                    .handle((info, error) -> {
+                        boolean isAbsent = error != null
+                                && Futures.unwrapCause(error) instanceof NotFoundException absence
+                                && absence.getCode() == FailureCode.TABLE_NOT_FOUND;
+                        if (error != null && !isAbsent) {
+                            return CompletableFuture.<CommitResult>failedFuture(error);
+                        }
+                        Target target = new Target(
+                                firstTarget.arrowSchema, firstTarget.schema, isAbsent ? null : new TableSnapshot(snapshot, info));
+                        lastTarget = target;
+                        return sendCommit(target, isAbsent ? snapshot : null);
+                    })
+                    .thenCompose(result -> result);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package io.varve.table;
+
+import io.varve.protocol.Limits;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.varve.protocol.BlockCodec;
+import io.varve.protocol.v1.EncodedRows;
+import io.varve.protocol.v1.ReadRows;
+import io.varve.protocol.v1.RowPage;
+import io.varve.table.ColumnType.Kind;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.OutOfMemoryException;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.ArrowType.ArrowTypeID;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.arrow.vector.util.OversizedAllocationException;
+
+/**
+ * Converts between a client's untrusted Arrow data and blocks, for nodes. Each method throws {@link
+ * IllegalArgumentException} if its arguments are invalid, and its result depends on nothing else.
+ */
+public final class RowCodec {
+    /** Nulls take no space in the input, so only a limit on the vectors bounds the memory and the work for them. */
+    private static final long BASE_MEMORY_BYTES = 64 << 20;
+
+    private static final int MEMORY_BYTES_PER_INPUT_BYTE = 8;
+    private static final Set<Kind> NUMBERS = EnumSet.of(Kind.INTEGER, Kind.DECIMAL, Kind.FLOATING_POINT);
+    private static final Set<ArrowTypeID> UNSUPPORTED_LAYOUTS = EnumSet.of(
+            ArrowTypeID.LargeUtf8,
+            ArrowTypeID.LargeBinary,
+            ArrowTypeID.LargeList,
+            ArrowTypeID.Utf8View,
+            ArrowTypeID.BinaryView,
+            ArrowTypeID.ListView,
+            ArrowTypeID.LargeListView,
+            ArrowTypeID.RunEndEncoded);
+
+    private RowCodec() {}
+
+    /** Encodes {@code rows} for the table with {@code tableMetadata}, or for a new table if that is empty. */
+    public static EncodedRows encodeRows(ByteString tableMetadata, ByteString rows) {
+        return runWithAllocator(rows.size(), allocator -> {
+            List<ArrowArray> arrays = List.copyOf(
+                    ArrowBlock.parseContent(rows.toByteArray(), rows.size()).getColumns().values());
+            arrays.forEach(RowCodec::checkArray);
+            TableSchema source = ArrowRows.inferSchema(
+                    new Schema(arrays.stream().map(ArrowArray::field).toList()), ArrowRows.NO_DICTIONARIES);
+            StoredSchema schema = tableMetadata.isEmpty() ? createSchema(source) : parseSchema(tableMetadata);
+            List<Column> stored = source.columns().stream()
+                    .map(column -> selectStoredColumn(schema, column))
+                    .toList();
+            EncodedRows.Builder result = EncodedRows.newBuilder();
+            if (tableMetadata.isEmpty()) {
+                result.setNewTableMetadata(UnsafeByteOperations.unsafeWrap(schema.toMetadata()));
+            }
+            try (VectorSchemaRoot converted = ArrowRows.createRows(
+                    stored,
+                    arrays.get(0).length(),
+                    allocator,
+                    (target, index) -> convertArray(arrays.get(index), target, stored.get(index).type()))) {
+                BlockBuilder.encodeBlocks(converted, stored, allocator).forEach(block -> addBlock(result, block));
+            }
+            return result.build();
+        });
+    }
+
+    /** Returns the rows that {@code read} selects from a block's {@code content}. */
+    public static RowPage decodeRows(ReadRows read, byte[] content) {
+        return runWithAllocator(content.length, allocator -> {
+            StoredSchema schema = parseSchema(read.getTableMetadata());
+            ArrowBlock block = ArrowBlock.parseContent(content, content.length);
+            checkArgument(
+                    Integer.compareUnsigned(read.getFirstRow(), block.getRowCount()) < 0,
+                    "first_row is %s; the block has %s rows",
+                    Integer.toUnsignedLong(read.getFirstRow()),
+                    block.getRowCount());
+            List<Column> selected = read.getColumnsCount() == 0
+                    ? schema.schema().columns()
+                    : read.getColumnsList().stream().map(schema.schema()::getColumn).distinct().toList();
+            List<Column> columns = selected.stream()
+                    .filter(column -> RowBlock.findStoredColumn(schema, block, column).isPresent())
+                    .toList();
+            if (columns.isEmpty()) {
+                return RowPage.getDefaultInstance();
+            }
+            try (VectorSchemaRoot rows = ArrowRows.createRows(
+                            columns,
+                            block.getRowCount(),
+                            allocator,
+                            (target, index) -> RowBlock.readColumn(schema, block, columns.get(index), target));
+                    BlockBuilder page = new BlockBuilder(columns, allocator)) {
+                page.appendRows(rows, read.getFirstRow(), /* isImmutable= */ false);
+                return buildPage(page);
+            }
+        });
+    }
+
+    /** Returns a page without rows, whose fields are those that {@link #decodeRows} gives all columns. */
+    public static RowPage describeColumns(ByteString tableMetadata) {
+        return runWithAllocator(tableMetadata.size(), allocator -> {
+            try (BlockBuilder page = new BlockBuilder(parseSchema(tableMetadata).schema().columns(), allocator)) {
+                return buildPage(page);
+            }
+        });
+    }
+
+    private static RowPage buildPage(BlockBuilder page) {
+        byte[] frame = BlockCodec.compressContent(EncodedBlock.encodeRows(page.buildRows()).content);
+        return RowPage.newBuilder().setCompressedRows(UnsafeByteOperations.unsafeWrap(frame)).build();
+    }
+
+    private static <T> T runWithAllocator(int inputBytes, Function<BufferAllocator, T> conversion) {
+        long limit = BASE_MEMORY_BYTES + (long) MEMORY_BYTES_PER_INPUT_BYTE * inputBytes;
+        try (BufferAllocator allocator = new RootAllocator(limit)) {
+            return conversion.apply(allocator);
+        } catch (OutOfMemoryException | OversizedAllocationException e) {
+            throw new IllegalArgumentException("converting the rows needs more than " + limit + " bytes", e);
+        } catch (TableException | ArithmeticException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    private static void checkArray(ArrowArray array) {
+        try {
+            checkLayout(array.field());
+            ArrayValidator.checkBuffers(array);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("column '" + array.field().getName() + "' has " + e.getMessage(), e);
+        }
+    }
+
+    private static void checkLayout(Field field) {
+        checkArgument(
+                !UNSUPPORTED_LAYOUTS.contains(ArrowTypes.getStorageType(field).getTypeID()),
+                "the Arrow layout %s; expected one with 32-bit offsets",
+                field.getType());
+        field.getChildren().forEach(RowCodec::checkLayout);
+    }
+
+    private static StoredSchema parseSchema(ByteString metadata) {
+        checkArgument(metadata.size() <= Limits.MAX_TABLE_METADATA_BYTES, "the table metadata has %s bytes; the limit is %s", metadata.size(), Limits.MAX_TABLE_METADATA_BYTES);
+        checkArgument(StoredSchema.isTypedTable(metadata), "the table holds raw blocks and has no schema");
+        return StoredSchema.parseMetadata(metadata);
+    }
+
+    private static StoredSchema createSchema(TableSchema source) {
+        return StoredSchema.ofNewTable(new TableSchema(source.columns().stream()
+                .map(column -> new Column(
+                        column.name(),
+                        column.type().mapTypes(type -> type.getKind() == Kind.NULL ? ColumnType.VARCHAR : type)))
+                .toList()));
+    }
+
+    /** Prefers the type of the values, so that an append has the same row hashes before and after a widening. */
+    private static Column selectStoredColumn(StoredSchema schema, Column source) {
+        Column column = schema.schema().getColumn(source.name());
+        checkArgument(
+                isConvertible(source.type(), column.type()),
+                "column '%s' has values of type %s; expected %s",
+                column.name(),
+                source.type(),
+                column.type());
+        return schema.findStoredColumn(new Column(column.name(), source.type()))
+                .or(() -> schema.findStoredColumn(column))
+                .orElseThrow();
+    }
+
+    /** Data frames choose the widths of numbers and the units of times themselves, so there the values decide. */
+    private static boolean isConvertible(ColumnType source, ColumnType target) {
+        return ArrowRows.isConvertible(source, target, (from, to) -> {
+            if (from.getArrowType() instanceof ArrowType.Timestamp first
+                    && to.getArrowType() instanceof ArrowType.Timestamp second) {
+                return (first.getTimezone() == null) == (second.getTimezone() == null);
+            }
+            return (from.getKind() == Kind.TIME && to.getKind() == Kind.TIME)
+                    || (NUMBERS.contains(from.getKind()) && NUMBERS.contains(to.getKind()));
+        });
+    }
+
+    private static void convertArray(ArrowArray array, FieldVector target, ColumnType type) {
+        try (FieldVector source = array.field().createVector(target.getAllocator())) {
+            array.loadVector(source);
+            ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, new Column(array.field().getName(), type));
+        }
+    }
+
+    private static void addBlock(EncodedRows.Builder result, EncodedBlock block) {
+        result.addBlocks(BlockCodec.compressBlock(block.content, BlockSections::compressContent)
+                        .setMetadata(UnsafeByteOperations.unsafeWrap(block.metadata)))
+                .addRowHashes(UnsafeByteOperations.unsafeWrap(HexFormat.of().parseHex(block.hashRows())));
+    }
+}
