@@ -22,9 +22,11 @@ public final class BlockGenerator {
     private static final int ID_BYTES = 48;
 
     /** A fixed-width field. Rows with more text cost the workers 2 to 4 times the CPU for the same stored size. */
-    private static final byte[] SPAN_NAME = Arrays.copyOf("POST /v2/orders".getBytes(StandardCharsets.UTF_8), 56);
+    static final int NAME_BYTES = 56;
 
-    private static final int ROW_BYTES = ID_BYTES + SPAN_NAME.length + Long.BYTES;
+    static final String SPAN_NAME = "POST /v2/orders";
+
+    static final int ROW_BYTES = ID_BYTES + NAME_BYTES + Long.BYTES;
     private static final int HEADER_BYTES = 12;
     private static final int CALIBRATION_BYTES = 256 << 10;
 
@@ -73,11 +75,12 @@ public final class BlockGenerator {
     private static byte[] createCorpus(int length, RandomGenerator random) {
         ByteBuffer rows = ByteBuffer.allocate(length);
         long startNanos = random.nextLong(1L << 60);
+        byte[] name = Arrays.copyOf(SPAN_NAME.getBytes(StandardCharsets.UTF_8), NAME_BYTES);
         byte[] ids = new byte[ID_BYTES];
         for (int offset = 0; offset + ROW_BYTES <= length; offset += ROW_BYTES) {
             startNanos += (long) (random.nextExponential() * 1e7);
             random.nextBytes(ids);
-            rows.position(offset).put(ids).put(SPAN_NAME).putLong(startNanos);
+            rows.position(offset).put(ids).put(name).putLong(startNanos);
         }
         return rows.array();
     }

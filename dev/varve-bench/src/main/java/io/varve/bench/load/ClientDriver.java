@@ -1,5 +1,9 @@
 package io.varve.bench.load;
 
+import io.varve.client.CommitResult;
+import io.varve.table.WriteOptions;
+import io.varve.table.Table;
+import java.util.Map;
 import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.report.Report;
@@ -34,6 +38,8 @@ public final class ClientDriver implements Driver {
     /** By client and database. */
     private final Database[][] databases;
 
+    private final Map<Database, Table> tables = new ConcurrentHashMap<>();
+    private final Traffic traffic;
     private final int firstConditionalIndex;
 
     /** By database, the highest version that any reply has shown to this worker. */
@@ -53,6 +59,7 @@ public final class ClientDriver implements Driver {
     private record BlockKey(int databaseIndex, long blockId) {}
 
     private ClientDriver(String endpoints, LoadSpec spec, Environment environment) {
+        traffic = spec.traffic();
         int count = spec.traffic().databaseCount();
         Traffic.Stress stress = spec.traffic().stress();
         removedBlocks = stress.uncachedReadsPerSecond() > 0 ? ConcurrentHashMap.newKeySet() : null;
@@ -98,10 +105,18 @@ public final class ClientDriver implements Driver {
     @Override
     public CompletableFuture<Result> sendCommit(LoggedOperation commit, byte[] content) {
         int index = commit.getDatabaseIndex();
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        String key = commit.isKeyed() ? new UUID(random.nextLong(), random.nextLong()).toString() : null;
+        if (traffic.stress().appendsRows()) {
+            byte[] spans = SpanRows.roundToWholeRows(content);
+            commit.setContent(spans);
+            losses.sampleCommit(commit);
+            Table table = tables.computeIfAbsent(selectDatabaseHandle(index), database -> new Table(database, LoadSpec.TABLE));
+            return recordCommit(commit, table.appendAsync(SpanRows.convertToRows(spans), WriteOptions.DEFAULT.withIdempotencyKey(key)));
+        }
         CommitBuilder builder = selectDatabaseHandle(index).newCommit().addBlock(LoadSpec.TABLE, content);
-        if (commit.isKeyed()) {
-            ThreadLocalRandom random = ThreadLocalRandom.current();
-            builder.idempotencyKey(new UUID(random.nextLong(), random.nextLong()).toString());
+        if (key != null) {
+            builder.idempotencyKey(key);
         }
         if (index >= firstConditionalIndex) {
             commit.setExpectedVersion(knownVersions.get(index));
@@ -115,7 +130,12 @@ public final class ClientDriver implements Driver {
             }
         }
         losses.sampleCommit(commit);
-        return builder.commitAsync().handle((receipt, error) -> {
+        return recordCommit(commit, builder.commitAsync());
+    }
+
+    private CompletableFuture<Result> recordCommit(LoggedOperation commit, CompletableFuture<CommitResult> call) {
+        int index = commit.getDatabaseIndex();
+        return call.handle((receipt, error) -> {
             if (error == null) {
                 commit.setReceipt(receipt.version(), receipt.firstBlockId());
                 observeVersion(index, receipt.version());
@@ -140,7 +160,7 @@ public final class ClientDriver implements Driver {
             return selectDatabaseHandle(index)
                     .getSnapshotAsync(commit.getVersion())
                     .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, commit.getBlockId()))
-                    .thenApply(content -> commit.hasContent(content) ? Result.SUCCEEDED : Result.INCORRECT);
+                    .thenApply(content -> commit.hasContent(traffic.decodeBlock(content)) ? Result.SUCCEEDED : Result.INCORRECT);
         }
         read.setKind(Kind.LATEST_VERSION_READ);
         long minVersion = knownVersions.get(index);
@@ -171,7 +191,7 @@ public final class ClientDriver implements Driver {
                     if (error != null && !(Futures.unwrapCause(error) instanceof NotFoundException)) {
                         throw new CompletionException(Futures.unwrapCause(error));
                     }
-                    boolean isCorrect = error == null ? commit.hasContent(content) : isBlockRemoved(commit);
+                    boolean isCorrect = error == null ? commit.hasContent(traffic.decodeBlock(content)) : isBlockRemoved(commit);
                     return isCorrect ? Result.SUCCEEDED : Result.INCORRECT;
                 });
     }

@@ -25,8 +25,9 @@ public record Traffic(
      *
      * @param uncachedReadsPerSecond further reads of uniformly random live blocks, each at the latest version
      * @param lostShare the share of requests that are lost, or whose replies are
+     * @param appendsRows whether each commit is an unconditional append to a typed table
      */
-    public record Stress(double uncachedReadsPerSecond, double lostShare) {
+    public record Stress(double uncachedReadsPerSecond, double lostShare, boolean appendsRows) {
         public Stress {
             checkArgument(
                     uncachedReadsPerSecond >= 0,
@@ -61,7 +62,7 @@ public record Traffic(
                 keyedShare,
                 replacingShare,
                 expectsVersions,
-                new Stress(0, 0));
+                new Stress(0, 0, false));
     }
 
     /** Returns unconditional commits of one block each, without reads. */
@@ -88,6 +89,11 @@ public record Traffic(
                 replacingShare,
                 expectsVersions,
                 newStress);
+    }
+
+    /** Returns the content that the generator made, given the content of its stored {@code block}. */
+    public byte[] decodeBlock(byte[] block) {
+        return stress.appendsRows() ? SpanRows.convertToSpans(block) : block;
     }
 
     double getOperationsPerSecond() {

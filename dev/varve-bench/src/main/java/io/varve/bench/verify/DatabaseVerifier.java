@@ -1,5 +1,6 @@
 package io.varve.bench.verify;
 
+import io.varve.bench.load.Traffic;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.LoggedOperation.Result;
@@ -21,6 +22,7 @@ final class DatabaseVerifier {
     private static final int SAMPLE_INTERVAL = 256;
 
     private final Verification verification;
+    private final Traffic traffic;
     private final String name;
     private final List<LoggedOperation> commits;
     private final Map<Long, LoggedOperation> acknowledgedByVersion = new HashMap<>();
@@ -28,8 +30,9 @@ final class DatabaseVerifier {
     private final Map<Long, LoggedOperation> appliedByVersion = new HashMap<>();
     private final Map<Long, LoggedOperation> liveByBlockId = new HashMap<>();
 
-    DatabaseVerifier(Verification verification, String name, List<LoggedOperation> commits) {
+    DatabaseVerifier(Verification verification, Traffic traffic, String name, List<LoggedOperation> commits) {
         this.verification = verification;
+        this.traffic = traffic;
         this.name = name;
         this.commits = commits;
     }
@@ -89,7 +92,7 @@ final class DatabaseVerifier {
         VersionInfo.Change change = manifest.changes().get(0);
         long blockId = change.firstBlockId();
         if (commit == null || isSampled) {
-            byte[] content = database.getSnapshot(version).readBlock(LoadSpec.TABLE, blockId);
+            byte[] content = traffic.decodeBlock(database.getSnapshot(version).readBlock(LoadSpec.TABLE, blockId));
             verification.sampledBlockCount.increment();
             if (commit == null) {
                 // Removal lets an uncertain commit explain only one version, so a duplicate is a violation.
@@ -120,8 +123,7 @@ final class DatabaseVerifier {
             LoggedOperation commit = liveByBlockId.remove(block.getId());
             if (commit == null) {
                 addViolation("block " + block.getId() + " is live but was never added, or was removed");
-            } else if (HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 2 * Long.BYTES)
-                    != commit.getContentHash()) {
+            } else if (!hasExpectedHash(block, commit)) {
                 addViolation("block " + block.getId() + " has another content hash than was sent");
             } else {
                 verification.storedBytes.add(block.getStoredSize());
@@ -129,6 +131,11 @@ final class DatabaseVerifier {
             }
         }
         liveByBlockId.keySet().forEach(blockId -> addViolation("block " + blockId + " is missing"));
+    }
+
+    /** Workers do not know the hash of a typed block, so only the samples check its content. */
+    private boolean hasExpectedHash(BlockInfo block, LoggedOperation commit) {
+        return traffic.stress().appendsRows() || HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 2 * Long.BYTES) == commit.getContentHash();
     }
 
     /** A conflict is justified if another commit that was sent before the refusal made the next version. */

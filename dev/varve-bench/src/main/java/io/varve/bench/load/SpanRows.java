@@ -1,0 +1,89 @@
+package io.varve.bench.load;
+
+import static io.varve.bench.load.BlockGenerator.ROW_BYTES;
+
+import io.varve.table.Column;
+import io.varve.table.ColumnType;
+import io.varve.table.TableSchema;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BaseFixedWidthVector;
+import org.apache.arrow.vector.ExtensionTypeVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+
+/** Converts between the spans of a {@link BlockGenerator} and the rows of a typed table. */
+final class SpanRows {
+    private static final TableSchema SCHEMA = TableSchema.of(
+            new Column("trace_id", new ColumnType("UUID")),
+            new Column("request_id", new ColumnType("UUID")),
+            new Column("span_id", ColumnType.BIGINT),
+            new Column("parent_span_id", ColumnType.BIGINT),
+            new Column("name", ColumnType.VARCHAR),
+            new Column("start_time", ColumnType.TIMESTAMP_NS));
+    private static final BufferAllocator ALLOCATOR = new RootAllocator();
+    private static final ThreadLocal<VectorSchemaRoot> ROWS =
+            ThreadLocal.withInitial(() -> VectorSchemaRoot.create(SCHEMA.toArrowSchema(), ALLOCATOR));
+
+    private SpanRows() {}
+
+    static byte[] roundToWholeRows(byte[] spans) {
+        return Arrays.copyOf(spans, Math.max(1, spans.length / ROW_BYTES) * ROW_BYTES);
+    }
+
+    /** The result is valid until this thread's next call. */
+    static VectorSchemaRoot convertToRows(byte[] spans) {
+        VectorSchemaRoot rows = ROWS.get();
+        ((VarCharVector) rows.getVector("name")).setLastSet(-1);
+        for (int index = 0, offset = 0; offset < spans.length; index++) {
+            for (FieldVector vector : rows.getFieldVectors()) {
+                if (vector instanceof BaseFixedWidthVector values) {
+                    int width = values.getTypeWidth();
+                    values.setIndexDefined(index);
+                    values.getDataBuffer().setBytes((long) index * width, spans, offset, width);
+                    offset += width;
+                } else {
+                    ((VarCharVector) vector).setSafe(index, spans, offset, BlockGenerator.SPAN_NAME.length());
+                    offset += BlockGenerator.NAME_BYTES;
+                }
+            }
+        }
+        rows.setRowCount(spans.length / ROW_BYTES);
+        return rows;
+    }
+
+    /** Reads a typed block with Arrow's own reader. */
+    static byte[] convertToSpans(byte[] block) {
+        try (ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayInputStream(block), ALLOCATOR)) {
+            reader.loadNextBatch();
+            VectorSchemaRoot rows = reader.getVectorSchemaRoot();
+            byte[] spans = new byte[rows.getRowCount() * ROW_BYTES];
+            for (int index = 0, offset = 0; offset < spans.length; index++) {
+                for (FieldVector vector : rows.getFieldVectors()) {
+                    if (getStorageVector(vector) instanceof BaseFixedWidthVector values) {
+                        int width = values.getTypeWidth();
+                        values.getDataBuffer().getBytes((long) index * width, spans, offset, width);
+                        offset += width;
+                    } else {
+                        byte[] name = ((VarCharVector) vector).get(index);
+                        System.arraycopy(name, 0, spans, offset, name.length);
+                        offset += BlockGenerator.NAME_BYTES;
+                    }
+                }
+            }
+            return spans;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static FieldVector getStorageVector(FieldVector vector) {
+        return vector instanceof ExtensionTypeVector<?> extension ? extension.getUnderlyingVector() : vector;
+    }
+}
