@@ -197,7 +197,9 @@ final class JobState {
             hasUnrecordedAttempt = true;
             if (initialOutcome == null && isRepeatable()) {
                 // The run began with this attempt.
-                initialOutcome = OutcomeReport.newBuilder().setLogPosition(failure.getLogPosition()).build();
+                initialOutcome = OutcomeReport.newBuilder()
+                        .setLogPosition(failure.getLogPosition())
+                        .build();
             }
         } else {
             switch (failure.getOutcomeClass()) {

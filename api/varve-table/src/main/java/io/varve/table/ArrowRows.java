@@ -1,11 +1,11 @@
 package io.varve.table;
 
-import java.util.function.BiPredicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -134,8 +134,11 @@ public final class ArrowRows {
     }
 
     /** {@code isAlsoAllowed} accepts further pairs of types, at any depth. */
-    static boolean isConvertible(ColumnType source, ColumnType target, BiPredicate<ColumnType, ColumnType> isAlsoAllowed) {
-        if (source.canWidenTo(target) || isAlsoAllowed.test(source, target) || (source.equals(ColumnType.VARCHAR) && !target.equals(ColumnType.BLOB))) {
+    static boolean isConvertible(
+            ColumnType source, ColumnType target, BiPredicate<ColumnType, ColumnType> isAlsoAllowed) {
+        if (source.canWidenTo(target)
+                || isAlsoAllowed.test(source, target)
+                || (source.equals(ColumnType.VARCHAR) && !target.equals(ColumnType.BLOB))) {
             return true;
         }
         if (source.hasElements() && target.hasElements()) {

@@ -1,7 +1,5 @@
 package io.varve.table;
 
-import java.util.ArrayList;
-import io.varve.protocol.runtime.Futures;
 import com.google.common.base.Throwables;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
@@ -9,8 +7,8 @@ import io.varve.client.Database;
 import io.varve.client.Job;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
-import io.varve.client.TableInfo;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +68,7 @@ final class BatchAppender {
             try (TableTransaction transaction = new TableTransaction(job)) {
                 transaction.newAppend(table, target.schema).writeImmutableRows(rows);
                 transaction.commit(options);
-return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
+                return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
             }
         }
         Run run;
@@ -78,8 +76,8 @@ return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
             run = new Run(job, options, target, BlockBuilder.encodeBlocks(rows, target.storedColumns, allocator));
         }
         return run.sendCommit(target, null)
-                .exceptionallyCompose(
-                        error -> CompletableFuture.supplyAsync(() -> job.runSteps(() -> rethrowCause(error)), FAILURE_EXECUTOR));
+                .exceptionallyCompose(error ->
+                        CompletableFuture.supplyAsync(() -> job.runSteps(() -> rethrowCause(error)), FAILURE_EXECUTOR));
     }
 
     /** At first it assumes that the table has exactly the columns of the rows. */
@@ -94,7 +92,7 @@ return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
         return target;
     }
 
-    static <T> T rethrowCause(Throwable error) {
+    static CommitResult rethrowCause(Throwable error) {
         Throwables.throwIfUnchecked(Futures.unwrapCause(error));
         throw new CompletionException(error);
     }
@@ -149,7 +147,9 @@ return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
                             return CompletableFuture.<CommitResult>failedFuture(error);
                         }
                         Target target = new Target(
-                                firstTarget.arrowSchema, firstTarget.schema, isAbsent ? null : new TableSnapshot(snapshot, info));
+                                firstTarget.arrowSchema,
+                                firstTarget.schema,
+                                isAbsent ? null : new TableSnapshot(snapshot, info));
                         lastTarget = target;
                         return sendCommit(target, isAbsent ? snapshot : null);
                     })

@@ -1,19 +1,19 @@
 package io.varve.table;
 
-import org.apache.arrow.vector.types.pojo.Schema;
-import com.google.common.primitives.Bytes;
-import java.util.Arrays;
-import java.util.List;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.primitives.Bytes;
 import io.varve.protocol.BlockCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.types.pojo.Schema;
 
 /** The content of a block, which is an Arrow IPC stream of one record batch, and its statistics. */
 final class EncodedBlock {
@@ -35,7 +35,8 @@ final class EncodedBlock {
     /** Returns the same rows under the names of {@code columns}. */
     EncodedBlock renameColumns(List<Column> columns) {
         Schema schema = new Schema(columns.stream().map(Column::toField).toList());
-        return new EncodedBlock(Bytes.concat(schema.serializeAsMessage(), Arrays.copyOfRange(content, getBatchOffset(), content.length)));
+        return new EncodedBlock(Bytes.concat(
+                schema.serializeAsMessage(), Arrays.copyOfRange(content, getBatchOffset(), content.length)));
     }
 
     private int getBatchOffset() {

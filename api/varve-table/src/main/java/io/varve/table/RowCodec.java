@@ -1,11 +1,11 @@
 package io.varve.table;
 
-import io.varve.protocol.Limits;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.Limits;
 import io.varve.protocol.v1.EncodedRows;
 import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.RowPage;
@@ -51,8 +51,9 @@ public final class RowCodec {
     /** Encodes {@code rows} for the table with {@code tableMetadata}, or for a new table if that is empty. */
     public static EncodedRows encodeRows(ByteString tableMetadata, ByteString rows) {
         return runWithAllocator(rows.size(), allocator -> {
-            List<ArrowArray> arrays = List.copyOf(
-                    ArrowBlock.parseContent(rows.toByteArray(), rows.size()).getColumns().values());
+            List<ArrowArray> arrays = List.copyOf(ArrowBlock.parseContent(rows.toByteArray(), rows.size())
+                    .getColumns()
+                    .values());
             arrays.forEach(RowCodec::checkArray);
             TableSchema source = ArrowRows.inferSchema(
                     new Schema(arrays.stream().map(ArrowArray::field).toList()), ArrowRows.NO_DICTIONARIES);
@@ -68,7 +69,8 @@ public final class RowCodec {
                     stored,
                     arrays.get(0).length(),
                     allocator,
-                    (target, index) -> convertArray(arrays.get(index), target, stored.get(index).type()))) {
+                    (target, index) -> convertArray(
+                            arrays.get(index), target, stored.get(index).type()))) {
                 BlockBuilder.encodeBlocks(converted, stored, allocator).forEach(block -> addBlock(result, block));
             }
             return result.build();
@@ -87,9 +89,13 @@ public final class RowCodec {
                     block.getRowCount());
             List<Column> selected = read.getColumnsCount() == 0
                     ? schema.schema().columns()
-                    : read.getColumnsList().stream().map(schema.schema()::getColumn).distinct().toList();
+                    : read.getColumnsList().stream()
+                            .map(schema.schema()::getColumn)
+                            .distinct()
+                            .toList();
             List<Column> columns = selected.stream()
-                    .filter(column -> RowBlock.findStoredColumn(schema, block, column).isPresent())
+                    .filter(column ->
+                            RowBlock.findStoredColumn(schema, block, column).isPresent())
                     .toList();
             if (columns.isEmpty()) {
                 return RowPage.getDefaultInstance();
@@ -109,7 +115,8 @@ public final class RowCodec {
     /** Returns a page without rows, whose fields are those that {@link #decodeRows} gives all columns. */
     public static RowPage describeColumns(ByteString tableMetadata) {
         return runWithAllocator(tableMetadata.size(), allocator -> {
-            try (BlockBuilder page = new BlockBuilder(parseSchema(tableMetadata).schema().columns(), allocator)) {
+            try (BlockBuilder page =
+                    new BlockBuilder(parseSchema(tableMetadata).schema().columns(), allocator)) {
                 return buildPage(page);
             }
         });
@@ -117,7 +124,9 @@ public final class RowCodec {
 
     private static RowPage buildPage(BlockBuilder page) {
         byte[] frame = BlockCodec.compressContent(EncodedBlock.encodeRows(page.buildRows()).content);
-        return RowPage.newBuilder().setCompressedRows(UnsafeByteOperations.unsafeWrap(frame)).build();
+        return RowPage.newBuilder()
+                .setCompressedRows(UnsafeByteOperations.unsafeWrap(frame))
+                .build();
     }
 
     private static <T> T runWithAllocator(int inputBytes, Function<BufferAllocator, T> conversion) {
@@ -149,7 +158,11 @@ public final class RowCodec {
     }
 
     private static StoredSchema parseSchema(ByteString metadata) {
-        checkArgument(metadata.size() <= Limits.MAX_TABLE_METADATA_BYTES, "the table metadata has %s bytes; the limit is %s", metadata.size(), Limits.MAX_TABLE_METADATA_BYTES);
+        checkArgument(
+                metadata.size() <= Limits.MAX_TABLE_METADATA_BYTES,
+                "the table metadata has %s bytes; the limit is %s",
+                metadata.size(),
+                Limits.MAX_TABLE_METADATA_BYTES);
         checkArgument(StoredSchema.isTypedTable(metadata), "the table holds raw blocks and has no schema");
         return StoredSchema.parseMetadata(metadata);
     }
@@ -191,7 +204,11 @@ public final class RowCodec {
     private static void convertArray(ArrowArray array, FieldVector target, ColumnType type) {
         try (FieldVector source = array.field().createVector(target.getAllocator())) {
             array.loadVector(source);
-            ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, new Column(array.field().getName(), type));
+            ArrowRows.convertVector(
+                    source,
+                    ArrowRows.NO_DICTIONARIES,
+                    target,
+                    new Column(array.field().getName(), type));
         }
     }
 

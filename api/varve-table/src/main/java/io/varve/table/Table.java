@@ -1,8 +1,5 @@
 package io.varve.table;
 
-import org.apache.arrow.vector.VectorSchemaRoot;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
@@ -11,8 +8,11 @@ import io.varve.client.Snapshot;
 import io.varve.protocol.RequestId;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /**

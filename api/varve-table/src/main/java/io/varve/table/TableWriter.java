@@ -31,7 +31,9 @@ public final class TableWriter {
     /** Returns a mutable list of the arguments that precede the hashes of the rows. */
     static List<String> listArguments(String operation, String table, TableSchema schema) {
         List<String> arguments = new ArrayList<>(List.of(operation, table));
-        schema.columns().forEach(column -> arguments.add(column.name() + "=" + column.type().toSql()));
+        schema.columns()
+                .forEach(column ->
+                        arguments.add(column.name() + "=" + column.type().toSql()));
         return arguments;
     }
 

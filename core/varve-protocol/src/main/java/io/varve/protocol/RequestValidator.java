@@ -112,8 +112,11 @@ public final class RequestValidator {
     }
 
     private static void validateIdentity(Request request) {
-        boolean acceptsKey =
-                request.hasCommit() || request.hasCommitRows() || request.hasRestore() || request.hasGetOutcome() || request.hasResolve();
+        boolean acceptsKey = request.hasCommit()
+                || request.hasCommitRows()
+                || request.hasRestore()
+                || request.hasGetOutcome()
+                || request.hasResolve();
         if (!request.getIdempotencyKey().isEmpty()) {
             checkArgument(acceptsKey, "Operation %s takes no idempotency_key", request.getOperationCase());
             validateName("Idempotency key", request.getIdempotencyKey());

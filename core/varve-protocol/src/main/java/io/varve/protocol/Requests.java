@@ -1,10 +1,10 @@
 package io.varve.protocol;
 
-import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.NewBlock;
@@ -79,7 +79,9 @@ public final class Requests {
         return getKind(request) == Kind.READ
                 && !(request.hasGetSnapshot()
                         || request.hasGetOutcome()
-                        || request.hasReadBlock() || request.hasEncodeRows() || request.hasReadRows()
+                        || request.hasReadBlock()
+                        || request.hasEncodeRows()
+                        || request.hasReadRows()
                         || request.hasWatch());
     }
 
@@ -145,7 +147,9 @@ public final class Requests {
 
     /** Returns the Arrow data that {@code request} carries for a node to encode. */
     public static ByteString getRows(Request request) {
-        return request.hasCommitRows() ? request.getCommitRows().getRows() : request.getEncodeRows().getRows();
+        return request.hasCommitRows()
+                ? request.getCommitRows().getRows()
+                : request.getEncodeRows().getRows();
     }
 
     /** Returns the compressed size of the blocks that {@code request} carries. */

@@ -1,26 +1,25 @@
 package io.varve.table;
 
-import com.google.common.net.HostAndPort;
-import io.varve.protocol.Requests;
-import io.varve.server.NodeServer;
-import io.varve.storage.memory.MemoryObjectStore;
-import io.varve.client.OffsetConflictException;
-import io.varve.server.EmbeddedVarve;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.varve.client.AlreadyCommittedException;
 import io.varve.client.Database;
+import io.varve.client.OffsetConflictException;
 import io.varve.client.RequestIdentity;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.Requests;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.Request;
 import io.varve.server.NodeOptions;
+import io.varve.server.NodeServer;
+import io.varve.storage.memory.MemoryObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -39,14 +38,21 @@ class BatchAppendTest {
 
     private final BufferAllocator allocator = new RootAllocator();
     private final List<Request.OperationCase> operations = new CopyOnWriteArrayList<>();
-    private volatile Function<Request, CompletableFuture<?>> beforeRequest = request -> CompletableFuture.completedFuture(null);
+    private volatile Function<Request, CompletableFuture<?>> beforeRequest =
+            request -> CompletableFuture.completedFuture(null);
     private final GrpcTransport transport = GrpcTransport.forClient(Credentials.NONE);
-private final NodeServer node = NodeServer.start(new MemoryObjectStore(), HostAndPort.fromString("127.0.0.1:0"), null, NodeOptions.builder().shardCount(1).build());
+    private final NodeServer node = NodeServer.start(
+            new MemoryObjectStore(),
+            HostAndPort.fromString("127.0.0.1:0"),
+            null,
+            NodeOptions.builder().shardCount(1).build());
     private final VarveClient client = VarveClient.connect(request -> {
         if (!request.hasGetClusterStatus()) {
             operations.add(request.getOperationCase());
         }
-        return beforeRequest.apply(request).thenCompose(ignored -> transport.send(node.getAddress(), request, Requests.getTimeoutNanos(request)));
+        return beforeRequest
+                .apply(request)
+                .thenCompose(ignored -> transport.send(node.getAddress(), request, Requests.getTimeoutNanos(request)));
     });
     private final Database database = client.getDatabase("db");
     private final Table table = new Table(database, "t");
@@ -58,7 +64,8 @@ private final NodeServer node = NodeServer.start(new MemoryObjectStore(), HostAn
     @AfterEach
     void closeDatabase() {
         client.close();
-        transport.close();node.close();
+        transport.close();
+        node.close();
         allocator.close();
     }
 
@@ -119,9 +126,12 @@ private final NodeServer node = NodeServer.start(new MemoryObjectStore(), HostAn
         appendValue(table, "a", "1", WriteOptions.DEFAULT);
         database.newCommit().addBlock("raw", new byte[1]).commit();
 
-        assertThatThrownBy(() -> appendValue(table, "b", "2", KEYED)).isInstanceOf(TableException.class).hasMessageContaining("no column 'b'");
+        assertThatThrownBy(() -> appendValue(table, "b", "2", KEYED))
+                .isInstanceOf(TableException.class)
+                .hasMessageContaining("no column 'b'");
         assertThatThrownBy(() -> appendValue(new Table(database, "raw"), "a", "2", WriteOptions.DEFAULT))
-                .isInstanceOf(TableException.class).hasMessageContaining("raw blocks");
+                .isInstanceOf(TableException.class)
+                .hasMessageContaining("raw blocks");
         appendValue(table, "a", "2", KEYED);
         assertThat(readColumn("a")).containsExactly("1", "2");
     }
@@ -138,13 +148,17 @@ private final NodeServer node = NodeServer.start(new MemoryObjectStore(), HostAn
 
     @Test
     void nodeEncodesOrRefusesDamagedRows() {
-        TableSchema schema = TableSchema.of(new Column("a", new ColumnType("STRUCT(n DECIMAL(9,2), t TIMESTAMP, m MAP(VARCHAR, BOOLEAN), f FLOAT[2])[]")));
+        TableSchema schema = TableSchema.of(new Column(
+                "a", new ColumnType("STRUCT(n DECIMAL(9,2), t TIMESTAMP, m MAP(VARCHAR, BOOLEAN), f FLOAT[2])[]")));
         byte[] valid;
-        try (VectorSchemaRoot text = createRows("a", "[{'n': 1.5, 't': '2027-01-08', 'm': {x=true}, 'f': [1, 2]}, NULL]");
+        try (VectorSchemaRoot text =
+                        createRows("a", "[{'n': 1.5, 't': '2027-01-08', 'm': {x=true}, 'f': [1, 2]}, NULL]");
                 VectorSchemaRoot rows = ArrowRows.convertRows(text, ArrowRows.NO_DICTIONARIES, schema, allocator)) {
             valid = BlockBuilder.encodeBlocks(rows, schema.columns(), allocator).get(0).content;
         }
-        assertThat(RowCodec.encodeRows(ByteString.EMPTY, ByteString.copyFrom(valid)).getBlocks(0).getContentHash())
+        assertThat(RowCodec.encodeRows(ByteString.EMPTY, ByteString.copyFrom(valid))
+                        .getBlocks(0)
+                        .getContentHash())
                 .isEqualTo(BlockCodec.hashContent(valid));
 
         Random random = new Random(1);
@@ -153,7 +167,9 @@ private final NodeServer node = NodeServer.start(new MemoryObjectStore(), HostAn
             byte[] damaged = valid.clone();
             damaged[random.nextInt(damaged.length)] = (byte) random.nextInt(trial % 3 == 0 ? 32 : 256);
             try {
-                RowCodec.encodeRows(ByteString.copyFrom(trial % 2 == 0 ? new byte[0] : schema.toMetadata()), ByteString.copyFrom(damaged));
+                RowCodec.encodeRows(
+                        ByteString.copyFrom(trial % 2 == 0 ? new byte[0] : schema.toMetadata()),
+                        ByteString.copyFrom(damaged));
             } catch (IllegalArgumentException e) {
                 refusedCount++;
             }

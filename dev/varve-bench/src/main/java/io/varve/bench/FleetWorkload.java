@@ -34,14 +34,17 @@ final class FleetWorkload extends Workload {
             description = "Workers lose this share of their requests or replies, such as 0.0005.")
     private double lostShare;
 
-    @Option(names = "--rows", description = "Appends the same data as rows of a typed table, without preconditions or replacements.")
+    @Option(
+            names = "--rows",
+            description = "Appends the same data as rows of a typed table, without preconditions or replacements.")
     private boolean appendsRows;
 
     @Override
     Report createReport(BenchOptions options) throws IOException {
         LoadSpec spec = createSpec(
                 options,
-                options.overrideTraffic(TRAFFIC).withStress(new Traffic.Stress(uncachedReadsPerSecond, lostShare, appendsRows)));
+                options.overrideTraffic(TRAFFIC)
+                        .withStress(new Traffic.Stress(uncachedReadsPerSecond, lostShare, appendsRows)));
         Scenario scenario = ColdStartScenario.appliesTo(spec) ? new ColdStartScenario(spec) : Scenario.NONE;
         return LoadRun.runLoad(options, spec, scenario, getProgressWriter());
     }

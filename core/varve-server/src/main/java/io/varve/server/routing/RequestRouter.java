@@ -102,7 +102,9 @@ public final class RequestRouter {
     private CompletableFuture<Response> dispatchRequest(ShardRoute route, Request request) {
         if (RowOperations.isRowOperation(request)) {
             return new RowOperations(workerQueue, memoryPool, environment, request)
-                    .executeRequest(lane -> findShedResponse(route, request, lane), converted -> dispatchRequest(route, converted));
+                    .executeRequest(
+                            lane -> findShedResponse(route, request, lane),
+                            converted -> dispatchRequest(route, converted));
         }
         if (BlockPreparer.isNeeded(request)) {
             return prepareAndSend(route, request);

@@ -1,20 +1,18 @@
 package io.varve.server.routing;
 
-import org.jspecify.annotations.Nullable;
-import io.varve.protocol.runtime.Futures;
-import io.varve.protocol.runtime.Environment;
-import io.varve.engine.flow.WorkerQueue;
-import io.varve.engine.flow.MemoryPool.Stage;
-import io.varve.engine.flow.MemoryPool;
-import io.varve.engine.flow.Job;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.flow.Job;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.engine.flow.WorkerQueue;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
-import io.varve.protocol.v1.RowPage;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.EncodeRows;
 import io.varve.protocol.v1.EncodedRows;
@@ -24,11 +22,13 @@ import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.ReadRows;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RowPage;
 import io.varve.protocol.v1.TableChange;
 import io.varve.table.RowCodec;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Executes one request that carries or returns Arrow rows, through the corresponding request for blocks. */
 final class RowOperations {
@@ -61,7 +61,8 @@ final class RowOperations {
         };
     }
 
-    CompletableFuture<Response> executeRequest(Function<Job.Lane, @Nullable Response> shedder, Function<Request, CompletableFuture<Response>> router) {
+    CompletableFuture<Response> executeRequest(
+            Function<Job.Lane, @Nullable Response> shedder, Function<Request, CompletableFuture<Response>> router) {
         Response shedResponse = shedder.apply(selectLane());
         if (shedResponse != null) {
             return CompletableFuture.completedFuture(shedResponse);
@@ -78,7 +79,10 @@ final class RowOperations {
         }
         ReadRows read = request.getReadRows();
         if (read.getBlockId() == 0) {
-            return runConversion(read.getTableMetadata().size(), () -> RowCodec.describeColumns(read.getTableMetadata()), RowOperations::returnPage);
+            return runConversion(
+                    read.getTableMetadata().size(),
+                    () -> RowCodec.describeColumns(read.getTableMetadata()),
+                    RowOperations::returnPage);
         }
         Request blockRead = request.toBuilder()
                 .setReadBlock(ReadBlock.newBuilder()
@@ -93,7 +97,7 @@ final class RowOperations {
                         : runConversion(
                                 response.getBlockContent().getBlock().getUncompressedSize(),
                                 () -> RowCodec.decodeRows(read, BlockCodec.decompressBlock(response.getBlockContent())),
-RowOperations::returnPage));
+                                RowOperations::returnPage));
     }
 
     /** Only a failure of {@code conversion} is reported as invalid, because {@code continuation} may have an effect. */
@@ -128,7 +132,8 @@ RowOperations::returnPage));
         Commit.Builder commit = request.getCommitRows().getCommit().toBuilder();
         checkArgument(commit.getChangesCount() > 0, "the commit has no change that names their table");
         TableChange.Builder change = commit.getChangesBuilder(0);
-        EncodedRows encoded = RowCodec.encodeRows(change.getExpectedMetadata(), request.getCommitRows().getRows());
+        EncodedRows encoded = RowCodec.encodeRows(
+                change.getExpectedMetadata(), request.getCommitRows().getRows());
         change.addAllAddedBlocks(encoded.getBlocksList());
         if (change.getExpectedMetadata().isEmpty()) {
             change.setExpectedMetadata(ByteString.EMPTY).setMetadata(encoded.getNewTableMetadata());
@@ -137,8 +142,8 @@ RowOperations::returnPage));
         if (request.getJob().hasSummary()) {
             JobSummary.Builder summary = converted.getJobBuilder().getSummaryBuilder();
             for (ByteString hash : encoded.getRowHashesList()) {
-                summary.setArgumentsDigest(
-                        BlockCodec.hashContent(summary.getArgumentsDigest().concat(hash).toByteArray()));
+                summary.setArgumentsDigest(BlockCodec.hashContent(
+                        summary.getArgumentsDigest().concat(hash).toByteArray()));
             }
         }
         Request result = converted.build();
@@ -154,6 +159,7 @@ RowOperations::returnPage));
     }
 
     private static CompletableFuture<Response> returnPage(RowPage page) {
-        return CompletableFuture.completedFuture(Response.newBuilder().setRowPage(page).build());
+        return CompletableFuture.completedFuture(
+                Response.newBuilder().setRowPage(page).build());
     }
 }

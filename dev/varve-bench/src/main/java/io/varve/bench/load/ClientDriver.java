@@ -1,13 +1,10 @@
 package io.varve.bench.load;
 
-import io.varve.client.CommitResult;
-import io.varve.table.WriteOptions;
-import io.varve.table.Table;
-import java.util.Map;
 import io.varve.bench.load.LoggedOperation.Kind;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.bench.report.Report;
 import io.varve.client.CommitBuilder;
+import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.NotFoundException;
 import io.varve.client.VarveClient;
@@ -17,8 +14,11 @@ import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
+import io.varve.table.Table;
+import io.varve.table.WriteOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -111,8 +111,11 @@ public final class ClientDriver implements Driver {
             byte[] spans = SpanRows.roundToWholeRows(content);
             commit.setContent(spans);
             losses.sampleCommit(commit);
-            Table table = tables.computeIfAbsent(selectDatabaseHandle(index), database -> new Table(database, LoadSpec.TABLE));
-            return recordCommit(commit, table.appendAsync(SpanRows.convertToRows(spans), WriteOptions.DEFAULT.withIdempotencyKey(key)));
+            Table table = tables.computeIfAbsent(
+                    selectDatabaseHandle(index), database -> new Table(database, LoadSpec.TABLE));
+            return recordCommit(
+                    commit,
+                    table.appendAsync(SpanRows.convertToRows(spans), WriteOptions.DEFAULT.withIdempotencyKey(key)));
         }
         CommitBuilder builder = selectDatabaseHandle(index).newCommit().addBlock(LoadSpec.TABLE, content);
         if (key != null) {
@@ -160,7 +163,8 @@ public final class ClientDriver implements Driver {
             return selectDatabaseHandle(index)
                     .getSnapshotAsync(commit.getVersion())
                     .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, commit.getBlockId()))
-                    .thenApply(content -> commit.hasContent(traffic.decodeBlock(content)) ? Result.SUCCEEDED : Result.INCORRECT);
+                    .thenApply(content ->
+                            commit.hasContent(traffic.decodeBlock(content)) ? Result.SUCCEEDED : Result.INCORRECT);
         }
         read.setKind(Kind.LATEST_VERSION_READ);
         long minVersion = knownVersions.get(index);
@@ -191,7 +195,8 @@ public final class ClientDriver implements Driver {
                     if (error != null && !(Futures.unwrapCause(error) instanceof NotFoundException)) {
                         throw new CompletionException(Futures.unwrapCause(error));
                     }
-                    boolean isCorrect = error == null ? commit.hasContent(traffic.decodeBlock(content)) : isBlockRemoved(commit);
+                    boolean isCorrect =
+                            error == null ? commit.hasContent(traffic.decodeBlock(content)) : isBlockRemoved(commit);
                     return isCorrect ? Result.SUCCEEDED : Result.INCORRECT;
                 });
     }

@@ -1,9 +1,9 @@
 package io.varve.bench.verify;
 
-import io.varve.bench.load.Traffic;
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.LoggedOperation;
 import io.varve.bench.load.LoggedOperation.Result;
+import io.varve.bench.load.Traffic;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
@@ -135,7 +135,8 @@ final class DatabaseVerifier {
 
     /** Workers do not know the hash of a typed block, so only the samples check its content. */
     private boolean hasExpectedHash(BlockInfo block, LoggedOperation commit) {
-        return traffic.stress().appendsRows() || HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 2 * Long.BYTES) == commit.getContentHash();
+        return traffic.stress().appendsRows()
+                || HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 2 * Long.BYTES) == commit.getContentHash();
     }
 
     /** A conflict is justified if another commit that was sent before the refusal made the next version. */

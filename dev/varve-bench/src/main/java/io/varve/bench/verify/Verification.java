@@ -52,7 +52,11 @@ public final class Verification {
         try {
             IntStream.range(0, commits.size())
                     .mapToObj(index -> CompletableFuture.runAsync(
-                            () -> new DatabaseVerifier(verification, spec.traffic(), spec.getDatabaseName(index), commits.get(index))
+                            () -> new DatabaseVerifier(
+                                            verification,
+                                            spec.traffic(),
+                                            spec.getDatabaseName(index),
+                                            commits.get(index))
                                     .verifyDatabase(reader),
                             executor))
                     .toList()

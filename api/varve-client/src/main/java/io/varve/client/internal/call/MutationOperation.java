@@ -130,7 +130,9 @@ public final class MutationOperation implements Operation, Waiter {
         switch (verdict) {
             case SUCCEEDED, REJECTED, IDENTITY_REUSED -> complete(lastResponse);
             // The job's next attempt must carry the same position (R10).
-            case RETRYABLE_CONFLICT -> complete(Failures.newResponse(lastResponse.getFailure().toBuilder().setLogPosition(request.getLogPosition())));
+            case RETRYABLE_CONFLICT ->
+                complete(Failures.newResponse(
+                        lastResponse.getFailure().toBuilder().setLogPosition(request.getLogPosition())));
             case KEY_UNRESOLVED -> resolveIdentity(lastResponse, RetryLoop::start);
             case UNCERTAIN -> completeAsUncertain(lastResponse.getFailure());
         }

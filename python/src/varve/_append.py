@@ -1,0 +1,165 @@
+"""Appends Arrow data, which nodes encode as blocks."""
+
+import asyncio
+import contextlib
+import json
+from collections import OrderedDict
+
+import xxhash
+
+from varve._job import Job, generate_request_id, is_unrecorded_conflict
+from varve._scan import check_typed_table
+from varve.errors import NotFoundError, VersionExpiredError
+from varve.results import CommitResult
+from varve.v1 import failure_pb2 as failures
+from varve.v1.commit_pb2 import Commit, TableChange, TransactionHandle
+from varve.v1.read_pb2 import GetSnapshot, ListBlocks
+from varve.v1.rows_pb2 import EncodedRows, EncodeRows
+from varve.v1.service_pb2 import Request, Response
+from varve.v1.transaction_pb2 import AbortTransaction, Batch, BeginTransaction, StageBatch
+
+_MAX_CACHED_TABLE_COUNT = 20_000
+_STAGING_CONCURRENCY = 8
+_LEASE_MS = 300_000
+
+
+class MetadataCache:
+    """The last known metadata of tables. The leader refuses a commit that names stale metadata."""
+
+    def __init__(self) -> None:
+        self._entries: OrderedDict[tuple[str, str], bytes] = OrderedDict()
+
+    def get_metadata(self, database: str, table: str) -> bytes:
+        return self._entries.get((database, table), b"")
+
+    def set_metadata(self, database: str, table: str, metadata: bytes) -> None:
+        self._entries[database, table] = metadata
+        if len(self._entries) > _MAX_CACHED_TABLE_COUNT:
+            self._entries.popitem(last=False)
+
+
+class Append:
+    """One chunk travels in the commit itself, and more are staged in a transaction."""
+
+    def __init__(self, job: Job, cache: MetadataCache, commit: Commit, columns: list[str], chunks: list[bytes]) -> None:
+        self._job = job
+        self._cache = cache
+        self._commit = commit
+        self._table = commit.changes[0].table
+        self._chunks = chunks
+        self._request = Request()
+        self._request.job.retries_conflicts = True
+        # A key stores the digest forever, so this text must not change between releases.
+        offsets = [(offset.name, offset.expected_value, offset.value) for offset in commit.offsets]
+        arguments = json.dumps(["append", self._table, columns, offsets])
+        self._request.job.summary.arguments_digest = xxhash.xxh3_128_digest(arguments.encode())
+
+    async def commit_rows(self) -> CommitResult:
+        await self._job.begin_run()
+        if len(self._chunks) == 1:
+            return await self._job.finish_run(self._request, await self._send_inline_commit())
+        begin = Request(begin_transaction=BeginTransaction(lease_ms=_LEASE_MS))
+        opened = (await self._job.run_step(self._send_transaction_call(begin))).transaction
+        handle = TransactionHandle(id=opened.id, owner=opened.owner)
+        result = None
+        try:
+            result = await self._job.finish_run(self._request, await self._send_staged_commit(handle))
+            return result
+        finally:
+            if result is None or result.replayed:
+                # The lease expires if this fails.
+                with contextlib.suppress(Exception):
+                    await self._send_transaction_call(Request(abort_transaction=AbortTransaction(transaction=handle)))
+
+    async def _send_inline_commit(self) -> Response:
+        operation = self._request.commit_rows
+        operation.commit.CopyFrom(self._commit)
+        operation.rows = self._chunks[0]
+        change = operation.commit.changes[0]
+        change.expected_metadata = (
+            self._cache.get_metadata(self._job.database, self._table) or await self._refresh_metadata()
+        )
+        while True:
+            response = await self._job.send_attempt(self._request)
+            # Rows are also invalid for a stale schema that lacks one of their columns.
+            if not is_unrecorded_conflict(response.failure) and response.failure.outcome_class != failures.INVALID:
+                return response
+            metadata = await self._refresh_metadata()
+            if metadata == change.expected_metadata:
+                return response
+            change.expected_metadata = metadata
+
+    async def _send_staged_commit(self, handle: TransactionHandle) -> Response:
+        metadata = await self._refresh_metadata()
+        batches = await self._job.run_step(self._stage_chunks(handle, metadata))
+        commit, summary = self._request.commit, self._request.job.summary
+        commit.CopyFrom(self._commit)
+        commit.transaction.CopyFrom(handle)
+        commit.batch_count = len(batches)
+        change = commit.changes[0]
+        for batch in batches:
+            for block, row_hash in zip(batch.blocks, batch.row_hashes, strict=True):
+                hashes = change.staged_digest + block.content_hash
+                change.staged_digest = xxhash.xxh3_128_digest(hashes) if change.staged_digest else hashes
+                change.staged_block_count += 1
+                summary.arguments_digest = xxhash.xxh3_128_digest(summary.arguments_digest + row_hash)
+        if not metadata:
+            change.metadata = batches[0].new_table_metadata
+        while True:
+            change.expected_metadata = metadata
+            response = await self._job.send_attempt(self._request)
+            if not is_unrecorded_conflict(response.failure):
+                return response
+            metadata = await self._refresh_metadata()
+            if metadata in (b"", change.expected_metadata):
+                return response
+            change.ClearField("metadata")
+            commit.transaction.sequence += 1
+
+    async def _stage_chunks(self, handle: TransactionHandle, metadata: bytes) -> list[EncodedRows]:
+        limit = asyncio.Semaphore(_STAGING_CONCURRENCY)
+
+        async def stage_chunk(index: int, chunk: bytes) -> EncodedRows:
+            async with limit:
+                encode = EncodeRows(table_metadata=metadata, rows=chunk)
+                encoded = (await self._send_read(Request(encode_rows=encode))).encoded_rows
+                batch = Batch(index=index, changes=[TableChange(table=self._table, added_blocks=encoded.blocks)])
+                await self._send_transaction_call(Request(stage_batch=StageBatch(transaction=handle, batch=batch)))
+                return encoded
+
+        tasks = [asyncio.create_task(stage_chunk(index, chunk)) for index, chunk in enumerate(self._chunks)]
+        try:
+            return await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _refresh_metadata(self) -> bytes:
+        metadata = await self._job.run_step(self._fetch_metadata())
+        self._cache.set_metadata(self._job.database, self._table, metadata)
+        return metadata
+
+    async def _fetch_metadata(self) -> bytes:
+        """Returns empty bytes if the table is absent."""
+        version = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot.version
+        try:
+            listing = await self._send_read(
+                Request(list_blocks=ListBlocks(version=version, table=self._table, limit=1))
+            )
+        except NotFoundError as error:
+            if error.code == "TABLE_NOT_FOUND":
+                return b""
+            raise
+        except VersionExpiredError:
+            return await self._fetch_metadata()
+        check_typed_table(self._table, listing.block_page.table.metadata)
+        return listing.block_page.table.metadata
+
+    async def _send_read(self, request: Request) -> Response:
+        request.database = self._job.database
+        return await self._job.router.send_read(request)
+
+    async def _send_transaction_call(self, request: Request) -> Response:
+        """Like a read, such a call commits nothing whatever its outcome."""
+        request.request_id = generate_request_id()
+        return await self._send_read(request)

@@ -1,0 +1,84 @@
+"""Converts between data frames and the Arrow IPC streams that nodes exchange."""
+
+import functools
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import pyarrow as pa
+
+_MAX_CHUNK_BYTES = 3_400_000
+_MAX_CHUNK_ROW_COUNT = 1 << 20
+
+Frame = Any
+"""A pyarrow table or record batch, a pandas or polars data frame, or anything else that `pyarrow.table` accepts."""
+
+
+def convert_frame(frame: Frame) -> pa.Table:
+    """Returns `frame` in the layouts that nodes accept. A pandas index becomes a column only if it has a name."""
+    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    if isinstance(frame, pa.Table):
+        table = frame
+    elif isinstance(frame, pa.RecordBatch):
+        table = pa.Table.from_batches([frame])
+    elif pandas is not None and isinstance(frame, pandas.DataFrame):
+        levels = [name for name in frame.index.names if name is not None and name not in frame.columns]
+        table = pa.Table.from_pandas(frame.reset_index(levels) if levels else frame, preserve_index=False)
+    elif polars is not None and isinstance(frame, polars.DataFrame):
+        table = frame.to_arrow()
+    else:
+        table = pa.table(frame)
+    if table.num_columns == 0:
+        raise ValueError("The frame has no column")
+    for index, source_type in enumerate(table.schema.types):
+        if (plain_type := _get_plain_type(source_type)) != source_type:
+            table = table.set_column(index, table.field(index).with_type(plain_type), table[index].cast(plain_type))
+    return table.replace_schema_metadata()
+
+
+def serialize_chunks(table: pa.Table) -> Iterator[bytes]:
+    """Yields at least one stream, each with the rows of about one block."""
+    if table.num_rows > _MAX_CHUNK_ROW_COUNT or (
+        table.num_rows > 1 and table.get_total_buffer_size() > _MAX_CHUNK_BYTES and table.nbytes > _MAX_CHUNK_BYTES
+    ):
+        # Powers of two keep the boundaries, on which a replay depends, equal for other layouts of the same rows.
+        boundary = 1 << ((table.num_rows - 1).bit_length() - 1)
+        yield from serialize_chunks(table.slice(0, boundary))
+        yield from serialize_chunks(table.slice(boundary))
+        return
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        if table.num_rows == 0:
+            writer.write_batch(pa.RecordBatch.from_pylist([], table.schema))
+        else:
+            writer.write_table(table.combine_chunks())
+    yield sink.getvalue().to_pybytes()
+
+
+def decompress_batch(frame: bytes) -> pa.RecordBatch:
+    return pa.ipc.open_stream(pa.CompressedInputStream(pa.BufferReader(frame), "zstd")).read_next_batch()
+
+
+@functools.lru_cache(1024)
+def _get_plain_type(source: pa.DataType) -> pa.DataType:
+    if isinstance(source, pa.DictionaryType):
+        return _get_plain_type(source.value_type)
+    if isinstance(source, pa.BaseExtensionType) and source.extension_name not in ("arrow.uuid", "arrow.json"):
+        raise TypeError(f"No column type holds the Arrow type {source}; cast the column first")
+    if source in (pa.large_string(), pa.string_view()):
+        return pa.string()
+    if source in (pa.large_binary(), pa.binary_view()):
+        return pa.binary()
+    if isinstance(source, pa.MapType):
+        return pa.map_(_get_plain_field(source.key_field), _get_plain_field(source.item_field))
+    if isinstance(source, pa.FixedSizeListType):
+        return pa.list_(_get_plain_field(source.value_field), source.list_size)
+    if isinstance(source, pa.ListType | pa.LargeListType):
+        return pa.list_(_get_plain_field(source.value_field))
+    if isinstance(source, pa.StructType):
+        return pa.struct(map(_get_plain_field, source))
+    return source
+
+
+def _get_plain_field(field: pa.Field) -> pa.Field:
+    return field.with_type(_get_plain_type(field.type))

@@ -1,0 +1,172 @@
+"""One Exchange stream to one node."""
+
+import asyncio
+import ipaddress
+import itertools
+import os
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import grpc
+
+from varve.v1 import failure_pb2 as failures
+from varve.v1.cluster_pb2 import GetClusterStatus, ShardFilter
+from varve.v1.failure_pb2 import Failure, FailureCode, OutcomeClass
+from varve.v1.service_pb2 import Request, RequestBatch, Response, ResponseBatch
+
+_TARGET_BATCH_BYTES = 128 << 10
+_MAX_BATCH_REQUEST_COUNT = 1000
+_CONNECT_TIMEOUT_SECONDS = 10
+_CHANNEL_OPTIONS = (("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1))
+_PROBE = Request(get_cluster_status=GetClusterStatus(filter=ShardFilter())).SerializeToString()
+
+FilePath = str | os.PathLike[str]
+
+
+def create_failure_response(code: FailureCode, message: str) -> Response:
+    return Response(failure=Failure(outcome_class=OutcomeClass.Name(code // 100), code=code, message=message))
+
+
+def _is_loopback(address: str) -> bool:
+    host = address.rpartition(":")[0].strip("[]")
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """Each new connection reads the files again."""
+
+    tls: bool
+    ca_file: FilePath | None
+    token: str | None = field(repr=False)
+    token_file: FilePath | None
+
+    def read_certificates(self) -> bytes | None:
+        return Path(self.ca_file).read_bytes() if self.ca_file else None
+
+    def read_headers(self) -> tuple[tuple[str, str], ...]:
+        token = Path(self.token_file).read_text("utf-8-sig") if self.token_file else self.token
+        if token is None:
+            return ()
+        token = token.strip()
+        if not (token and token.isascii() and token.isprintable()):
+            raise ValueError("The token is empty or has a character that is not printable ASCII")
+        return (("authorization", f"Bearer {token}"),)
+
+    def open_channel(self, address: str) -> grpc.aio.Channel:
+        if self.tls or self.ca_file or ((self.token or self.token_file) and not _is_loopback(address)):
+            trust = grpc.ssl_channel_credentials(self.read_certificates())
+            return grpc.aio.secure_channel(address, trust, _CHANNEL_OPTIONS)
+        return grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
+
+
+class Connection:
+    """Sends no request before the node has answered a probe, so that a failure to connect proves non-admission."""
+
+    def __init__(self, address: str, credentials: Credentials) -> None:
+        self.address = address
+        self.is_ready = False
+        self.close_time: float | None = None
+        self._loop = asyncio.get_running_loop()
+        self._call_ids = itertools.count(1)
+        self._pending_calls: dict[int, asyncio.Future[Response]] = {}
+        self._unsent_requests: dict[int, Request] = {}
+        self._has_unsent_request = asyncio.Event()
+        self._received_batch_count = 0
+        self._task = self._loop.create_task(self._run_stream(credentials))
+
+    async def send_request(self, request: Request, timeout_seconds: float) -> Response:
+        """Returns the node's response, or a failure whose outcome class says whether `request` was sent."""
+        call_id = next(self._call_ids)
+        response: asyncio.Future[Response] = self._loop.create_future()
+        self._pending_calls[call_id] = response
+        self._unsent_requests[call_id] = request
+        self._has_unsent_request.set()
+        timer = self._loop.call_later(timeout_seconds, self._expire_call, call_id, self._received_batch_count)
+        try:
+            return await response
+        finally:
+            timer.cancel()
+            del self._pending_calls[call_id]
+            self._unsent_requests.pop(call_id, None)
+
+    async def close(self) -> None:
+        self._task.cancel()
+        await asyncio.wait([self._task])
+
+    def _expire_call(self, call_id: int, initial_batch_count: int) -> None:
+        self._fail_call(call_id, failures.TIMEOUT, failures.UNREACHABLE, "no response within the timeout")
+        if self.is_ready and self._received_batch_count == initial_batch_count:
+            # The node may be paused. It gets requests again once it answers the probe of a new connection.
+            self.is_ready = False
+            self._task.cancel()
+
+    def _fail_call(self, call_id: int, sent_code: FailureCode, unsent_code: FailureCode, reason: str) -> None:
+        code = sent_code if self._unsent_requests.pop(call_id, None) is None else unsent_code
+        self._complete_call(call_id, create_failure_response(code, f"Node {self.address}: {reason}"))
+
+    def _complete_call(self, call_id: int, response: Response) -> None:
+        future = self._pending_calls.get(call_id)
+        if future is not None and not future.done():
+            future.set_result(response)
+
+    async def _run_stream(self, credentials: Credentials) -> None:
+        unsent_code, reason = failures.UNREACHABLE, "the connection was closed"
+        try:
+            async with credentials.open_channel(self.address) as channel:
+                headers = credentials.read_headers()
+                send_probe = channel.unary_unary("/varve.v1.Varve/Execute")
+                await send_probe(_PROBE, metadata=headers, timeout=_CONNECT_TIMEOUT_SECONDS)
+                open_stream = channel.stream_stream(
+                    "/varve.v1.Varve/Exchange", RequestBatch.SerializeToString, ResponseBatch.FromString
+                )
+                await self._exchange_batches(open_stream(metadata=headers))
+        except grpc.aio.AioRpcError as error:
+            reason = error.details() or error.code().name
+            if error.code() == grpc.StatusCode.UNAUTHENTICATED:
+                unsent_code = failures.UNAUTHENTICATED
+        except (OSError, ValueError) as error:
+            reason = str(error)
+        finally:
+            self.is_ready = False
+            self.close_time = self._loop.time()
+            for call_id in self._pending_calls:
+                self._fail_call(call_id, failures.CONNECTION_LOST, unsent_code, reason)
+
+    async def _exchange_batches(self, stream: grpc.aio.StreamStreamCall) -> None:
+        self.is_ready = True
+        writer = self._loop.create_task(self._write_requests(stream))
+        try:
+            while (batch := await stream.read()) is not grpc.aio.EOF:
+                self._received_batch_count += 1
+                for call_id, response in zip(batch.call_ids, batch.responses, strict=True):
+                    self._complete_call(call_id, response)
+        finally:
+            writer.cancel()
+
+    async def _write_requests(self, stream: grpc.aio.StreamStreamCall) -> None:
+        while await self._has_unsent_request.wait():
+            batch = RequestBatch()
+            byte_count = 0
+            for call_id in list(itertools.islice(self._unsent_requests, _MAX_BATCH_REQUEST_COUNT)):
+                byte_count += self._unsent_requests[call_id].ByteSize()
+                if batch.call_ids and byte_count > _TARGET_BATCH_BYTES:
+                    break
+                batch.call_ids.append(call_id)
+                batch.requests.append(self._unsent_requests.pop(call_id))
+            if not self._unsent_requests:
+                self._has_unsent_request.clear()
+            if batch.call_ids and not await _write_batch(stream, batch):
+                return
+
+
+async def _write_batch(stream: grpc.aio.StreamStreamCall, batch: RequestBatch) -> bool:
+    """Returns false if the stream has ended. Its reader reports the cause."""
+    try:
+        await stream.write(batch)
+    except (grpc.aio.AioRpcError, asyncio.InvalidStateError):
+        return False
+    return True

@@ -1,0 +1,162 @@
+"""Rules R10 and R11: what the responses to a mutation prove."""
+
+import os
+import time
+import uuid
+from collections.abc import Awaitable
+from typing import TypeVar
+
+from varve._router import Router
+from varve.errors import (
+    AlreadyCommittedError,
+    RequestIdReusedError,
+    UncertainOutcomeError,
+    VarveError,
+    create_rejection,
+)
+from varve.results import CommitResult
+from varve.v1 import failure_pb2 as failures
+from varve.v1.commit_pb2 import GetLogPosition
+from varve.v1.failure_pb2 import Failure
+from varve.v1.service_pb2 import OutcomeReport, Request, Resolve, Response
+
+_T = TypeVar("_T")
+
+
+def generate_request_id() -> str:
+    """Returns a version 7 UUID. A caller that saves it can repeat or resolve the call from another process."""
+    bits = (time.time_ns() // 1_000_000) << 80 | int.from_bytes(os.urandom(10))
+    return str(uuid.UUID(int=bits & ~(0xF << 76 | 0x3 << 62) | 0x7 << 76 | 0x2 << 62))
+
+
+def is_unrecorded_conflict(failure: Failure) -> bool:
+    return failure.outcome_class == failures.NOT_ADMITTED and failure.code // 100 == failures.REFUSED
+
+
+class Job:
+    """One run of one mutation. All its attempts share a request id and a log position, so at most one applies."""
+
+    def __init__(
+        self, router: Router, database: str, idempotency_key: str | None = None, request_id: str | None = None
+    ) -> None:
+        if "" in (idempotency_key, request_id):
+            raise ValueError("idempotency_key or request_id is empty; pass None for a call without one")
+        self.router = router
+        self.database = database
+        self._key = idempotency_key
+        self._request_id = request_id or generate_request_id()
+        self._is_id_saved = request_id is not None
+        self._log_position = 0
+        self._has_uncertain_attempt = False
+        self._has_unrecorded_attempt = False
+
+    async def run_mutation(self, request: Request) -> CommitResult:
+        await self.begin_run()
+        return await self.finish_run(request, await self.send_attempt(request))
+
+    async def begin_run(self) -> None:
+        """After this, a resolve of the key prevents this run's commit."""
+        if self._key is not None:
+            response = await self._send_request(Request(database=self.database, get_log_position=GetLogPosition()))
+            if response.failure.outcome_class == failures.INVALID:
+                raise create_rejection(response.failure)
+            if response.HasField("failure"):
+                raise self._create_uncertain_error(response.failure)
+            self._log_position = response.log_status.log_position
+
+    async def run_step(self, step: Awaitable[_T]) -> _T:
+        """Awaits a `step` other than the mutation. Its failure alone proves nothing about other runs."""
+        try:
+            return await step
+        except VarveError as error:
+            if self._may_have_other_attempts():
+                raise await self._resolve_failure(error.failure) from None
+            raise create_rejection(error.failure) from None
+
+    async def send_attempt(self, request: Request) -> Response:
+        request.database = self.database
+        request.request_id = self._request_id
+        if self._key is not None:
+            request.idempotency_key = self._key
+            request.log_position = self._log_position
+        response, has_uncertain_attempt = await self.router.send_request(request, self.router.compute_deadline())
+        if response.HasField("failure"):
+            self._has_uncertain_attempt |= has_uncertain_attempt
+            self._has_unrecorded_attempt |= is_unrecorded_conflict(response.failure)
+        return response
+
+    async def finish_run(self, request: Request, response: Response) -> CommitResult:
+        """Returns the result in the last attempt's `response`, or raises the error that holds for the whole job."""
+        if response.HasField("failure"):
+            error = await self._classify_failure(request, response)
+            is_compared = response.failure.outcome_class in (failures.INVALID, failures.IDENTITY_REUSED)
+            if is_compared or not isinstance(error, AlreadyCommittedError):
+                raise error
+            # Only the leader can compare this request with the commit that the resolve found.
+            response = await self.send_attempt(request)
+            if response.failure.outcome_class == failures.IDENTITY_REUSED:
+                raise await self._classify_failure(request, response)
+            if response.HasField("failure"):
+                raise self._create_uncertain_error(response.failure)
+        return CommitResult.from_receipt(response.receipt, response.replayed, response.undone)
+
+    def _may_have_other_attempts(self) -> bool:
+        return self._key is not None or self._is_id_saved or self._has_uncertain_attempt or self._has_unrecorded_attempt
+
+    async def _classify_failure(self, request: Request, response: Response) -> VarveError:
+        failure = response.failure
+        match failure.outcome_class:
+            case failures.IDENTITY_REUSED if failure.code == failures.ALREADY_COMMITTED:
+                return AlreadyCommittedError(failure)
+            case failures.IDENTITY_REUSED:
+                return RequestIdReusedError(failure)
+            case failures.REFUSED:
+                # The refusal of a saved id may be older than this run, and so may its fence.
+                is_key_fenced = failure.log_position != 0 and not (self._is_id_saved and response.replayed)
+                is_final = self._key is None or is_key_fenced
+            case failures.INVALID:
+                # Another run of a job that reads the database may have computed a valid request.
+                has_other_request = self._has_unrecorded_attempt or (self._is_id_saved and request.HasField("job"))
+                is_final = self._key is None and not has_other_request
+            case failures.NOT_ADMITTED if is_unrecorded_conflict(failure):
+                is_final = False
+            case failures.NOT_ADMITTED if not self._may_have_other_attempts():
+                is_final = True
+            case failures.NOT_ADMITTED if failure.code == failures.OVERLOADED and not self._has_uncertain_attempt:
+                # An overloaded node still admits a resolve.
+                is_final = False
+            case _:
+                return self._create_uncertain_error(failure)
+        return create_rejection(failure) if is_final else await self._resolve_failure(failure)
+
+    async def _resolve_failure(self, failure: Failure) -> VarveError:
+        # A fenced key covers every request id, and leaves a saved one usable for a corrected run.
+        resolution = await self._send_request(
+            Request(
+                database=self.database,
+                request_id=self._request_id if self._key is None else generate_request_id(),
+                idempotency_key=self._key,
+                log_position=self._log_position,
+                resolve=Resolve(),
+            )
+        )
+        recorded = resolution.outcome.response
+        if recorded.HasField("receipt"):
+            message = f"The job was committed as version {recorded.receipt.version}, but this run of it failed: "
+            return AlreadyCommittedError(
+                Failure(
+                    code=failures.ALREADY_COMMITTED, message=message + failure.message, existing_commit=recorded.receipt
+                )
+            )
+        # No commit exists under a database name that is invalid or has never been used.
+        has_no_database = resolution.failure.code in (failures.DATABASE_NOT_FOUND, failures.INVALID_ARGUMENT)
+        if has_no_database or resolution.outcome.state in (OutcomeReport.REFUSED, OutcomeReport.CANCELLED):
+            return create_rejection(failure)
+        message = f"{failure.message}; resolving the job then failed: {resolution.failure.message}"
+        return self._create_uncertain_error(Failure(code=resolution.failure.code, message=message))
+
+    async def _send_request(self, request: Request) -> Response:
+        return (await self.router.send_request(request, self.router.compute_deadline())).response
+
+    def _create_uncertain_error(self, failure: Failure) -> UncertainOutcomeError:
+        return UncertainOutcomeError(failure, self.database, self._request_id, self._key)

@@ -1,0 +1,118 @@
+"""Selects nodes, and re-sends a request until its response is final."""
+
+import asyncio
+import random
+import time
+from typing import NamedTuple
+
+import xxhash
+
+from varve._connection import Connection, Credentials, create_failure_response
+from varve.errors import TRANSIENT_CODES, create_rejection
+from varve.v1 import failure_pb2 as failures
+from varve.v1.cluster_pb2 import GetClusterStatus
+from varve.v1.service_pb2 import Request, Response
+
+_MAX_REQUEST_BYTES = 64 << 20
+_FIRST_ATTEMPT_TIMEOUT_SECONDS = 2.0
+_MIN_BYTES_PER_SECOND = 1 << 20
+_MIN_BACKOFF_SECONDS = 0.01
+_MAX_BACKOFF_SECONDS = 1.0
+_RECONNECT_DELAY_SECONDS = 1.0
+
+
+class Reply(NamedTuple):
+    response: Response
+    has_uncertain_attempt: bool
+
+
+class Router:
+    """Any node accepts any request, so a request goes to its leader only if that connection is ready."""
+
+    def __init__(self, endpoints: list[str], credentials: Credentials, timeout: float) -> None:
+        self.timeout = timeout
+        self._endpoints = endpoints
+        self._credentials = credentials
+        self._connections: dict[str, Connection] = {}
+        self._leader_addresses: list[str] = []
+        self._fallback_index = -1
+        self._discovery: asyncio.Task[None] | None = None
+
+    def compute_deadline(self) -> float:
+        return time.monotonic() + self.timeout
+
+    async def send_read(self, request: Request) -> Response:
+        """Returns a successful response, or raises `RejectedError`."""
+        response, _ = await self.send_request(request, self.compute_deadline())
+        if response.HasField("failure"):
+            raise create_rejection(response.failure)
+        return response
+
+    async def send_request(self, request: Request, deadline: float) -> Reply:
+        """Returns the first response that is not a transient failure, or the last one before `deadline`."""
+        request.timeout_ms = 0
+        size = request.ByteSize()
+        if size > _MAX_REQUEST_BYTES:
+            message = f"Request size in bytes is {size}; the limit is {_MAX_REQUEST_BYTES}"
+            return Reply(create_failure_response(failures.INVALID_ARGUMENT, message), False)
+        database_hash = xxhash.xxh3_64_intdigest(request.database.encode())
+        attempt_timeout = _FIRST_ATTEMPT_TIMEOUT_SECONDS + size / _MIN_BYTES_PER_SECOND
+        backoff = _MIN_BACKOFF_SECONDS
+        has_uncertain_attempt = False
+        failed_address = None
+        while True:
+            connection = self._select_connection(database_hash, failed_address)
+            timeout = min(attempt_timeout, deadline - time.monotonic())
+            request.timeout_ms = max(1, int(1000 * timeout))
+            response = await connection.send_request(request, timeout)
+            if response.leader_address and self._leader_addresses:
+                self._leader_addresses[database_hash % len(self._leader_addresses)] = response.leader_address
+            if not response.HasField("failure"):
+                return Reply(response, has_uncertain_attempt)
+            failure = response.failure
+            has_uncertain_attempt |= failure.outcome_class != failures.NOT_ADMITTED
+            delay = max(backoff / 2, failure.retry_delay_ms / 1000) * random.uniform(1, 2)
+            if failure.code not in TRANSIENT_CODES or time.monotonic() + delay + backoff >= deadline:
+                return Reply(response, has_uncertain_attempt)
+            if failure.code == failures.TIMEOUT:
+                attempt_timeout *= 2
+            # Another node would only forward the request to the overloaded leader.
+            failed_address = None if failure.code == failures.OVERLOADED else connection.address
+            backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
+            await asyncio.sleep(delay)
+
+    async def close(self) -> None:
+        if self._discovery is not None:
+            self._discovery.cancel()
+        await asyncio.gather(*(connection.close() for connection in self._connections.values()))
+        # gRPC ends its own tasks asynchronously, and needs the event loop for that.
+        if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            await asyncio.wait(tasks, timeout=1)
+
+    def _select_connection(self, database_hash: int, failed_address: str | None) -> Connection:
+        if self._leader_addresses:
+            address = self._leader_addresses[database_hash % len(self._leader_addresses)]
+            if address and address != failed_address:
+                leader = self._get_connection(address, _RECONNECT_DELAY_SECONDS)
+                if leader.is_ready:
+                    return leader
+        elif self._discovery is None or self._discovery.done():
+            self._discovery = asyncio.create_task(self._discover_leaders())
+        ready = [other for other in self._connections.values() if other.is_ready and other.address != failed_address]
+        if ready:
+            return random.choice(ready)
+        addresses = list(dict.fromkeys(filter(None, self._endpoints + self._leader_addresses)))
+        self._fallback_index += 1
+        return self._get_connection(addresses[self._fallback_index % len(addresses)], reconnect_delay=0)
+
+    def _get_connection(self, address: str, reconnect_delay: float) -> Connection:
+        connection = self._connections.get(address)
+        if connection is None or (
+            connection.close_time is not None and time.monotonic() >= connection.close_time + reconnect_delay
+        ):
+            connection = self._connections[address] = Connection(address, self._credentials)
+        return connection
+
+    async def _discover_leaders(self) -> None:
+        response, _ = await self.send_request(Request(get_cluster_status=GetClusterStatus()), self.compute_deadline())
+        self._leader_addresses = [shard.leader_address for shard in response.cluster.shards]

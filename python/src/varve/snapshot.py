@@ -1,0 +1,95 @@
+"""Reads of one version."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+import pyarrow as pa
+import xxhash
+
+from varve._scan import TableReader, is_typed_table
+from varve._session import Session
+from varve.errors import RejectedError
+from varve.results import BlockInfo, convert_time
+from varve.rows import Rows
+from varve.v1.failure_pb2 import CORRUPT_DATA, Failure
+from varve.v1.offset_pb2 import ListOffsets
+from varve.v1.read_pb2 import ListTables, ReadBlock, SnapshotDescriptor, TableDescriptor
+from varve.v1.service_pb2 import Request
+
+
+class Snapshot:
+    """One version of a database. It holds no resources, and does not keep the version from expiring."""
+
+    def __init__(self, session: Session, database: str, descriptor: SnapshotDescriptor) -> None:
+        self.version = descriptor.version
+        self.commit_time = convert_time(descriptor.commit_time_ms)
+        self._session = session
+        self._database = database
+
+    def list_tables(self) -> list[str]:
+        return [table.name for table in self._list_descriptors()]
+
+    def get_schema(self, table: str) -> pa.Schema:
+        return self._open_table(table).schema
+
+    def scan_table(self, table: str, columns: Sequence[str] | None = None) -> pa.RecordBatchReader:
+        """Streams the rows in order, in bounded memory."""
+        return self._open_table(table).scan_columns(columns)
+
+    def read_table(self, table: str, columns: Sequence[str] | None = None) -> Rows:
+        return Rows(self.scan_table(table, columns).read_all(), self.version)
+
+    def sql(self, query: str, parameters: Sequence[object] | Mapping[str, object] = ()) -> Rows:
+        """Runs one query in DuckDB's dialect, in this process. An invalid query raises `duckdb.Error`."""
+        # Workers that only write need not load DuckDB.
+        from varve._sql import run_query
+
+        names = [table.name for table in self._list_descriptors() if is_typed_table(table.metadata)]
+        return Rows(run_query(query, parameters, {name: self._open_table(name) for name in names}), self.version)
+
+    def get_offset(self, name: str) -> int:
+        """Returns 0 for an offset that no commit has set."""
+        return read_offset(self._session, self._database, name, self.version)
+
+    def list_offsets(self, prefix: str = "") -> dict[str, int]:
+        request = Request(database=self._database, list_offsets=ListOffsets(version=self.version, prefix=prefix))
+        offsets: dict[str, int] = {}
+        while True:
+            page = self._session.send_read(request).offset_page
+            offsets.update((offset.name, offset.value) for offset in page.offsets)
+            if not page.has_more:
+                return offsets
+            request.list_offsets.after_name = page.offsets[-1].name
+
+    def list_blocks(self, table: str) -> Iterator[BlockInfo]:
+        for block in self._open_table(table).list_blocks():
+            yield BlockInfo(block.id, block.added_version, block.uncompressed_size, block.stored_size, block.metadata)
+
+    def get_table_metadata(self, table: str) -> bytes:
+        return self._open_table(table).metadata
+
+    def read_block(self, table: str, block_id: int) -> bytes:
+        read = ReadBlock(version=self.version, table=table, block_id=block_id)
+        stored = self._session.send_read(Request(database=self._database, read_block=read)).block_content
+        content: bytes = pa.decompress(stored.data, stored.block.uncompressed_size, "zstd", asbytes=True)
+        if xxhash.xxh3_128_digest(content) != stored.block.content_hash:
+            message = f"Block {block_id} of table '{table}' does not match its content hash"
+            raise RejectedError(Failure(code=CORRUPT_DATA, message=message))
+        return content
+
+    def _open_table(self, table: str) -> TableReader:
+        return TableReader(self._session, self._database, self.version, table)
+
+    def _list_descriptors(self) -> Iterator[TableDescriptor]:
+        request = Request(database=self._database, list_tables=ListTables(version=self.version))
+        while True:
+            page = self._session.send_read(request).table_page
+            yield from page.tables
+            if not page.has_more:
+                return
+            request.list_tables.after_table = page.tables[-1].name
+
+
+def read_offset(session: Session, database: str, name: str, version: int | None) -> int:
+    listing = ListOffsets(version=version, prefix=name, limit=1)
+    offsets = session.send_read(Request(database=database, list_offsets=listing)).offset_page.offsets
+    return next((offset.value for offset in offsets if offset.name == name), 0)

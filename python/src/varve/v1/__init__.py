@@ -1,0 +1,1 @@
+"""Protocol messages, which generate-protocol writes."""

@@ -1,0 +1,62 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class GetClusterStatus(_message.Message):
+    __slots__ = ("filter",)
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    filter: ShardFilter
+    def __init__(self, filter: _Optional[_Union[ShardFilter, _Mapping]] = ...) -> None: ...
+
+class ShardFilter(_message.Message):
+    __slots__ = ("shards",)
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    shards: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, shards: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class ClusterDescriptor(_message.Message):
+    __slots__ = ("cluster_id", "nodes", "shards", "responder_id", "filtered", "store_uri")
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    RESPONDER_ID_FIELD_NUMBER: _ClassVar[int]
+    FILTERED_FIELD_NUMBER: _ClassVar[int]
+    STORE_URI_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: str
+    nodes: _containers.RepeatedCompositeFieldContainer[NodeDescriptor]
+    shards: _containers.RepeatedCompositeFieldContainer[ShardDescriptor]
+    responder_id: str
+    filtered: bool
+    store_uri: str
+    def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ...) -> None: ...
+
+class NodeDescriptor(_message.Message):
+    __slots__ = ("id", "address", "http_address", "pid")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    PID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    address: str
+    http_address: str
+    pid: int
+    def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ...) -> None: ...
+
+class ShardDescriptor(_message.Message):
+    __slots__ = ("shard", "leader_id", "leader_address", "epoch", "standby_address", "preferred_leader_id")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ID_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    STANDBY_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    PREFERRED_LEADER_ID_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    leader_id: str
+    leader_address: str
+    epoch: int
+    standby_address: str
+    preferred_leader_id: str
+    def __init__(self, shard: _Optional[int] = ..., leader_id: _Optional[str] = ..., leader_address: _Optional[str] = ..., epoch: _Optional[int] = ..., standby_address: _Optional[str] = ..., preferred_leader_id: _Optional[str] = ...) -> None: ...

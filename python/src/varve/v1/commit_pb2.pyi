@@ -1,0 +1,160 @@
+from varve.v1 import insertion_pb2 as _insertion_pb2
+from varve.v1 import offset_pb2 as _offset_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class CreateDatabase(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class DropDatabase(_message.Message):
+    __slots__ = ("force",)
+    FORCE_FIELD_NUMBER: _ClassVar[int]
+    force: bool
+    def __init__(self, force: bool = ...) -> None: ...
+
+class Commit(_message.Message):
+    __slots__ = ("changes", "expected_version", "tables_unchanged", "message", "offsets", "transaction", "batch_count")
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TABLES_UNCHANGED_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    BATCH_COUNT_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[TableChange]
+    expected_version: int
+    tables_unchanged: TablesUnchanged
+    message: str
+    offsets: _containers.RepeatedCompositeFieldContainer[_offset_pb2.OffsetChange]
+    transaction: TransactionHandle
+    batch_count: int
+    def __init__(self, changes: _Optional[_Iterable[_Union[TableChange, _Mapping]]] = ..., expected_version: _Optional[int] = ..., tables_unchanged: _Optional[_Union[TablesUnchanged, _Mapping]] = ..., message: _Optional[str] = ..., offsets: _Optional[_Iterable[_Union[_offset_pb2.OffsetChange, _Mapping]]] = ..., transaction: _Optional[_Union[TransactionHandle, _Mapping]] = ..., batch_count: _Optional[int] = ...) -> None: ...
+
+class TransactionHandle(_message.Message):
+    __slots__ = ("id", "owner", "sequence")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    owner: str
+    sequence: int
+    def __init__(self, id: _Optional[str] = ..., owner: _Optional[str] = ..., sequence: _Optional[int] = ...) -> None: ...
+
+class TablesUnchanged(_message.Message):
+    __slots__ = ("since_version", "tables")
+    SINCE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    since_version: int
+    tables: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, since_version: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class TableChange(_message.Message):
+    __slots__ = ("table", "added_blocks", "removed_block_ids", "metadata", "expected_metadata", "truncate", "drop", "metadata_required", "insertion", "no_insertion", "staged_block_count", "staged_digest", "staged_metadata_digest", "format_check")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    ADDED_BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    REMOVED_BLOCK_IDS_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_METADATA_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATE_FIELD_NUMBER: _ClassVar[int]
+    DROP_FIELD_NUMBER: _ClassVar[int]
+    METADATA_REQUIRED_FIELD_NUMBER: _ClassVar[int]
+    INSERTION_FIELD_NUMBER: _ClassVar[int]
+    NO_INSERTION_FIELD_NUMBER: _ClassVar[int]
+    STAGED_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STAGED_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    STAGED_METADATA_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_CHECK_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    added_blocks: _containers.RepeatedCompositeFieldContainer[NewBlock]
+    removed_block_ids: _containers.RepeatedScalarFieldContainer[int]
+    metadata: bytes
+    expected_metadata: bytes
+    truncate: bool
+    drop: bool
+    metadata_required: bool
+    insertion: _insertion_pb2.Insertion
+    no_insertion: _insertion_pb2.NoInsertion
+    staged_block_count: int
+    staged_digest: bytes
+    staged_metadata_digest: int
+    format_check: FormatCheck
+    def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ...) -> None: ...
+
+class FormatCheck(_message.Message):
+    __slots__ = ("column_hashes", "requires_new_table")
+    COLUMN_HASHES_FIELD_NUMBER: _ClassVar[int]
+    REQUIRES_NEW_TABLE_FIELD_NUMBER: _ClassVar[int]
+    column_hashes: _containers.RepeatedScalarFieldContainer[int]
+    requires_new_table: bool
+    def __init__(self, column_hashes: _Optional[_Iterable[int]] = ..., requires_new_table: bool = ...) -> None: ...
+
+class NewBlock(_message.Message):
+    __slots__ = ("data", "content_hash", "uncompressed_size", "metadata", "uncompressed_data", "verified", "head")
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_HASH_FIELD_NUMBER: _ClassVar[int]
+    UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    UNCOMPRESSED_DATA_FIELD_NUMBER: _ClassVar[int]
+    VERIFIED_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    data: bytes
+    content_hash: bytes
+    uncompressed_size: int
+    metadata: bytes
+    uncompressed_data: bytes
+    verified: bool
+    head: StoredRange
+    def __init__(self, data: _Optional[bytes] = ..., content_hash: _Optional[bytes] = ..., uncompressed_size: _Optional[int] = ..., metadata: _Optional[bytes] = ..., uncompressed_data: _Optional[bytes] = ..., verified: bool = ..., head: _Optional[_Union[StoredRange, _Mapping]] = ...) -> None: ...
+
+class StoredRange(_message.Message):
+    __slots__ = ("offset", "size", "checksum")
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    offset: int
+    size: int
+    checksum: int
+    def __init__(self, offset: _Optional[int] = ..., size: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
+
+class CommitReceipt(_message.Message):
+    __slots__ = ("version", "commit_time_ms", "request_id", "first_block_id", "added_block_count", "job")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    FIRST_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
+    ADDED_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    JOB_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    commit_time_ms: int
+    request_id: str
+    first_block_id: int
+    added_block_count: int
+    job: JobSummary
+    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., job: _Optional[_Union[JobSummary, _Mapping]] = ...) -> None: ...
+
+class JobSummary(_message.Message):
+    __slots__ = ("arguments_digest", "result")
+    ARGUMENTS_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    arguments_digest: bytes
+    result: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, arguments_digest: _Optional[bytes] = ..., result: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class GetLogPosition(_message.Message):
+    __slots__ = ("for_upload",)
+    FOR_UPLOAD_FIELD_NUMBER: _ClassVar[int]
+    for_upload: bool
+    def __init__(self, for_upload: bool = ...) -> None: ...
+
+class LogStatus(_message.Message):
+    __slots__ = ("log_position", "upload_generation")
+    LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
+    UPLOAD_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    log_position: int
+    upload_generation: int
+    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ...) -> None: ...

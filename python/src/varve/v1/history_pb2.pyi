@@ -1,0 +1,114 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class CreateTag(_message.Message):
+    __slots__ = ("name", "version")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    version: int
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
+
+class DeleteTag(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class ListTags(_message.Message):
+    __slots__ = ("after_name", "limit")
+    AFTER_NAME_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    after_name: str
+    limit: int
+    def __init__(self, after_name: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class TagPage(_message.Message):
+    __slots__ = ("tags", "has_more")
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    HAS_MORE_FIELD_NUMBER: _ClassVar[int]
+    tags: _containers.RepeatedCompositeFieldContainer[TagDescriptor]
+    has_more: bool
+    def __init__(self, tags: _Optional[_Iterable[_Union[TagDescriptor, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
+
+class TagDescriptor(_message.Message):
+    __slots__ = ("name", "version", "create_time_ms")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    CREATE_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    version: int
+    create_time_ms: int
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., create_time_ms: _Optional[int] = ...) -> None: ...
+
+class Restore(_message.Message):
+    __slots__ = ("version", "expected_version", "message")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    expected_version: int
+    message: str
+    def __init__(self, version: _Optional[int] = ..., expected_version: _Optional[int] = ..., message: _Optional[str] = ...) -> None: ...
+
+class Watch(_message.Message):
+    __slots__ = ("after_version", "wait_ms")
+    AFTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    after_version: int
+    wait_ms: int
+    def __init__(self, after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ...) -> None: ...
+
+class ExpireVersions(_message.Message):
+    __slots__ = ("before_version", "kept_version_count", "min_age_ms")
+    BEFORE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    KEPT_VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MIN_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    before_version: int
+    kept_version_count: int
+    min_age_ms: int
+    def __init__(self, before_version: _Optional[int] = ..., kept_version_count: _Optional[int] = ..., min_age_ms: _Optional[int] = ...) -> None: ...
+
+class EstimateRelease(_message.Message):
+    __slots__ = ("before_version", "drop", "continuation", "expiry")
+    BEFORE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    DROP_FIELD_NUMBER: _ClassVar[int]
+    CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    EXPIRY_FIELD_NUMBER: _ClassVar[int]
+    before_version: int
+    drop: bool
+    continuation: bytes
+    expiry: ExpireVersions
+    def __init__(self, before_version: _Optional[int] = ..., drop: bool = ..., continuation: _Optional[bytes] = ..., expiry: _Optional[_Union[ExpireVersions, _Mapping]] = ...) -> None: ...
+
+class ReleaseEstimatePage(_message.Message):
+    __slots__ = ("horizon", "version_count", "tagged_version_count", "block_count", "stored_bytes", "continuation")
+    HORIZON_FIELD_NUMBER: _ClassVar[int]
+    VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
+    TAGGED_VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    horizon: int
+    version_count: int
+    tagged_version_count: int
+    block_count: int
+    stored_bytes: int
+    continuation: bytes
+    def __init__(self, horizon: _Optional[int] = ..., version_count: _Optional[int] = ..., tagged_version_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., continuation: _Optional[bytes] = ...) -> None: ...
+
+class GetErasure(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ErasureStatus(_message.Message):
+    __slots__ = ("log_position", "pending_position")
+    LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
+    PENDING_POSITION_FIELD_NUMBER: _ClassVar[int]
+    log_position: int
+    pending_position: int
+    def __init__(self, log_position: _Optional[int] = ..., pending_position: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,47 @@
+from varve.v1 import read_pb2 as _read_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class InternalContext(_message.Message):
+    __slots__ = ("uploads",)
+    UPLOADS_FIELD_NUMBER: _ClassVar[int]
+    uploads: _containers.RepeatedCompositeFieldContainer[UploadedObject]
+    def __init__(self, uploads: _Optional[_Iterable[_Union[UploadedObject, _Mapping]]] = ...) -> None: ...
+
+class UploadedObject(_message.Message):
+    __slots__ = ("generation", "object", "block_sizes", "block_checksums")
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    OBJECT_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_SIZES_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_CHECKSUMS_FIELD_NUMBER: _ClassVar[int]
+    generation: int
+    object: str
+    block_sizes: _containers.RepeatedScalarFieldContainer[int]
+    block_checksums: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, generation: _Optional[int] = ..., object: _Optional[str] = ..., block_sizes: _Optional[_Iterable[int]] = ..., block_checksums: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class BlockLocation(_message.Message):
+    __slots__ = ("object", "offset", "size", "checksum")
+    OBJECT_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    object: str
+    offset: int
+    size: int
+    checksum: int
+    def __init__(self, object: _Optional[str] = ..., offset: _Optional[int] = ..., size: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
+
+class LocatedBlock(_message.Message):
+    __slots__ = ("block", "location", "removed_versions")
+    BLOCK_FIELD_NUMBER: _ClassVar[int]
+    LOCATION_FIELD_NUMBER: _ClassVar[int]
+    REMOVED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    block: _read_pb2.BlockDescriptor
+    location: BlockLocation
+    removed_versions: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, block: _Optional[_Union[_read_pb2.BlockDescriptor, _Mapping]] = ..., location: _Optional[_Union[BlockLocation, _Mapping]] = ..., removed_versions: _Optional[_Iterable[int]] = ...) -> None: ...

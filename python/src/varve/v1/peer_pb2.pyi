@@ -1,0 +1,144 @@
+from varve.v1 import cluster_pb2 as _cluster_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class PeerRequest(_message.Message):
+    __slots__ = ("receiver_id", "probe", "indirect_probe", "gossip", "standby_update", "prepare_handover", "complete_handover")
+    RECEIVER_ID_FIELD_NUMBER: _ClassVar[int]
+    PROBE_FIELD_NUMBER: _ClassVar[int]
+    INDIRECT_PROBE_FIELD_NUMBER: _ClassVar[int]
+    GOSSIP_FIELD_NUMBER: _ClassVar[int]
+    STANDBY_UPDATE_FIELD_NUMBER: _ClassVar[int]
+    PREPARE_HANDOVER_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_HANDOVER_FIELD_NUMBER: _ClassVar[int]
+    receiver_id: str
+    probe: Probe
+    indirect_probe: IndirectProbe
+    gossip: ViewEntries
+    standby_update: StandbyUpdate
+    prepare_handover: PrepareHandover
+    complete_handover: CompleteHandover
+    def __init__(self, receiver_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ...) -> None: ...
+
+class PeerResponse(_message.Message):
+    __slots__ = ("wrong_receiver", "accepted", "entries", "latencies")
+    WRONG_RECEIVER_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTED_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    LATENCIES_FIELD_NUMBER: _ClassVar[int]
+    wrong_receiver: bool
+    accepted: bool
+    entries: ViewEntries
+    latencies: NodeLatencies
+    def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., latencies: _Optional[_Union[NodeLatencies, _Mapping]] = ...) -> None: ...
+
+class NodeLatencies(_message.Message):
+    __slots__ = ("store_write_ms", "log_stall_ms", "scheduling_delay_ms", "round_trip_ms", "busy")
+    STORE_WRITE_MS_FIELD_NUMBER: _ClassVar[int]
+    LOG_STALL_MS_FIELD_NUMBER: _ClassVar[int]
+    SCHEDULING_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
+    ROUND_TRIP_MS_FIELD_NUMBER: _ClassVar[int]
+    BUSY_FIELD_NUMBER: _ClassVar[int]
+    store_write_ms: int
+    log_stall_ms: int
+    scheduling_delay_ms: int
+    round_trip_ms: int
+    busy: bool
+    def __init__(self, store_write_ms: _Optional[int] = ..., log_stall_ms: _Optional[int] = ..., scheduling_delay_ms: _Optional[int] = ..., round_trip_ms: _Optional[int] = ..., busy: bool = ...) -> None: ...
+
+class Probe(_message.Message):
+    __slots__ = ("hold_ms", "view_digests", "sender")
+    HOLD_MS_FIELD_NUMBER: _ClassVar[int]
+    VIEW_DIGESTS_FIELD_NUMBER: _ClassVar[int]
+    SENDER_FIELD_NUMBER: _ClassVar[int]
+    hold_ms: int
+    view_digests: _containers.RepeatedScalarFieldContainer[int]
+    sender: Member
+    def __init__(self, hold_ms: _Optional[int] = ..., view_digests: _Optional[_Iterable[int]] = ..., sender: _Optional[_Union[Member, _Mapping]] = ...) -> None: ...
+
+class IndirectProbe(_message.Message):
+    __slots__ = ("target", "timeout_ms")
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    target: _cluster_pb2.NodeDescriptor
+    timeout_ms: int
+    def __init__(self, target: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+
+class ViewEntries(_message.Message):
+    __slots__ = ("members", "leaders")
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    LEADERS_FIELD_NUMBER: _ClassVar[int]
+    members: _containers.RepeatedCompositeFieldContainer[Member]
+    leaders: _containers.RepeatedCompositeFieldContainer[ShardLeader]
+    def __init__(self, members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., leaders: _Optional[_Iterable[_Union[ShardLeader, _Mapping]]] = ...) -> None: ...
+
+class Member(_message.Message):
+    __slots__ = ("node", "incarnation", "state")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        ACTIVE: _ClassVar[Member.State]
+        DRAINING: _ClassVar[Member.State]
+        UNREACHABLE: _ClassVar[Member.State]
+        REMOVED: _ClassVar[Member.State]
+    ACTIVE: Member.State
+    DRAINING: Member.State
+    UNREACHABLE: Member.State
+    REMOVED: Member.State
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    INCARNATION_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    node: _cluster_pb2.NodeDescriptor
+    incarnation: int
+    state: Member.State
+    def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., incarnation: _Optional[int] = ..., state: _Optional[_Union[Member.State, str]] = ...) -> None: ...
+
+class ShardLeader(_message.Message):
+    __slots__ = ("shard", "epoch", "node")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    epoch: int
+    node: _cluster_pb2.NodeDescriptor
+    def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ..., node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ...) -> None: ...
+
+class StandbyUpdate(_message.Message):
+    __slots__ = ("shard", "update")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    UPDATE_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    update: bytes
+    def __init__(self, shard: _Optional[int] = ..., update: _Optional[bytes] = ...) -> None: ...
+
+class PrepareHandover(_message.Message):
+    __slots__ = ("shard", "store_impaired", "busy")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    STORE_IMPAIRED_FIELD_NUMBER: _ClassVar[int]
+    BUSY_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    store_impaired: bool
+    busy: bool
+    def __init__(self, shard: _Optional[int] = ..., store_impaired: bool = ..., busy: bool = ...) -> None: ...
+
+class CompleteHandover(_message.Message):
+    __slots__ = ("shard", "epoch")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    epoch: int
+    def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+
+class NodeRecord(_message.Message):
+    __slots__ = ("node", "sequence", "heartbeat_interval_ms")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    HEARTBEAT_INTERVAL_MS_FIELD_NUMBER: _ClassVar[int]
+    node: _cluster_pb2.NodeDescriptor
+    sequence: int
+    heartbeat_interval_ms: int
+    def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., sequence: _Optional[int] = ..., heartbeat_interval_ms: _Optional[int] = ...) -> None: ...

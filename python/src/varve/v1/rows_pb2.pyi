@@ -1,0 +1,55 @@
+from varve.v1 import commit_pb2 as _commit_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class CommitRows(_message.Message):
+    __slots__ = ("commit", "rows")
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    commit: _commit_pb2.Commit
+    rows: bytes
+    def __init__(self, commit: _Optional[_Union[_commit_pb2.Commit, _Mapping]] = ..., rows: _Optional[bytes] = ...) -> None: ...
+
+class EncodeRows(_message.Message):
+    __slots__ = ("table_metadata", "rows")
+    TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    table_metadata: bytes
+    rows: bytes
+    def __init__(self, table_metadata: _Optional[bytes] = ..., rows: _Optional[bytes] = ...) -> None: ...
+
+class EncodedRows(_message.Message):
+    __slots__ = ("new_table_metadata", "blocks", "row_hashes")
+    NEW_TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
+    BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    ROW_HASHES_FIELD_NUMBER: _ClassVar[int]
+    new_table_metadata: bytes
+    blocks: _containers.RepeatedCompositeFieldContainer[_commit_pb2.NewBlock]
+    row_hashes: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, new_table_metadata: _Optional[bytes] = ..., blocks: _Optional[_Iterable[_Union[_commit_pb2.NewBlock, _Mapping]]] = ..., row_hashes: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class ReadRows(_message.Message):
+    __slots__ = ("version", "table", "block_id", "table_metadata", "columns", "first_row")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
+    TABLE_METADATA_FIELD_NUMBER: _ClassVar[int]
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    FIRST_ROW_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    table: str
+    block_id: int
+    table_metadata: bytes
+    columns: _containers.RepeatedScalarFieldContainer[str]
+    first_row: int
+    def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., block_id: _Optional[int] = ..., table_metadata: _Optional[bytes] = ..., columns: _Optional[_Iterable[str]] = ..., first_row: _Optional[int] = ...) -> None: ...
+
+class RowPage(_message.Message):
+    __slots__ = ("compressed_rows",)
+    COMPRESSED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    compressed_rows: bytes
+    def __init__(self, compressed_rows: _Optional[bytes] = ...) -> None: ...

@@ -1,0 +1,223 @@
+from varve.v1 import cluster_pb2 as _cluster_pb2
+from varve.v1 import commit_pb2 as _commit_pb2
+from varve.v1 import failure_pb2 as _failure_pb2
+from varve.v1 import history_pb2 as _history_pb2
+from varve.v1 import internal_pb2 as _internal_pb2
+from varve.v1 import offset_pb2 as _offset_pb2
+from varve.v1 import peer_pb2 as _peer_pb2
+from varve.v1 import read_pb2 as _read_pb2
+from varve.v1 import rows_pb2 as _rows_pb2
+from varve.v1 import transaction_pb2 as _transaction_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class RequestBatch(_message.Message):
+    __slots__ = ("call_ids", "requests")
+    CALL_IDS_FIELD_NUMBER: _ClassVar[int]
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    call_ids: _containers.RepeatedScalarFieldContainer[int]
+    requests: _containers.RepeatedCompositeFieldContainer[Request]
+    def __init__(self, call_ids: _Optional[_Iterable[int]] = ..., requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
+
+class ResponseBatch(_message.Message):
+    __slots__ = ("call_ids", "responses")
+    CALL_IDS_FIELD_NUMBER: _ClassVar[int]
+    RESPONSES_FIELD_NUMBER: _ClassVar[int]
+    call_ids: _containers.RepeatedScalarFieldContainer[int]
+    responses: _containers.RepeatedCompositeFieldContainer[Response]
+    def __init__(self, call_ids: _Optional[_Iterable[int]] = ..., responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ("database", "request_id", "idempotency_key", "log_position", "internal", "timeout_ms", "job", "client_time_ms", "commit", "get_log_position", "get_snapshot", "list_blocks", "read_block", "peer", "create_database", "drop_database", "get_outcome", "resolve", "list_tables", "list_history", "list_databases", "get_cluster_status", "create_tag", "delete_tag", "list_tags", "restore", "watch", "expire_versions", "estimate_release", "get_erasure", "list_offsets", "begin_transaction", "stage_batch", "renew_transaction", "rollback_transaction", "resume_transaction", "abort_transaction", "get_transaction", "list_transactions", "list_batches", "commit_rows", "encode_rows", "read_rows")
+    DATABASE_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
+    INTERNAL_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    JOB_FIELD_NUMBER: _ClassVar[int]
+    CLIENT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    GET_LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
+    GET_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    LIST_BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    READ_BLOCK_FIELD_NUMBER: _ClassVar[int]
+    PEER_FIELD_NUMBER: _ClassVar[int]
+    CREATE_DATABASE_FIELD_NUMBER: _ClassVar[int]
+    DROP_DATABASE_FIELD_NUMBER: _ClassVar[int]
+    GET_OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    RESOLVE_FIELD_NUMBER: _ClassVar[int]
+    LIST_TABLES_FIELD_NUMBER: _ClassVar[int]
+    LIST_HISTORY_FIELD_NUMBER: _ClassVar[int]
+    LIST_DATABASES_FIELD_NUMBER: _ClassVar[int]
+    GET_CLUSTER_STATUS_FIELD_NUMBER: _ClassVar[int]
+    CREATE_TAG_FIELD_NUMBER: _ClassVar[int]
+    DELETE_TAG_FIELD_NUMBER: _ClassVar[int]
+    LIST_TAGS_FIELD_NUMBER: _ClassVar[int]
+    RESTORE_FIELD_NUMBER: _ClassVar[int]
+    WATCH_FIELD_NUMBER: _ClassVar[int]
+    EXPIRE_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    ESTIMATE_RELEASE_FIELD_NUMBER: _ClassVar[int]
+    GET_ERASURE_FIELD_NUMBER: _ClassVar[int]
+    LIST_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    BEGIN_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    STAGE_BATCH_FIELD_NUMBER: _ClassVar[int]
+    RENEW_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    ROLLBACK_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    RESUME_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    ABORT_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    GET_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    LIST_TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    LIST_BATCHES_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_ROWS_FIELD_NUMBER: _ClassVar[int]
+    ENCODE_ROWS_FIELD_NUMBER: _ClassVar[int]
+    READ_ROWS_FIELD_NUMBER: _ClassVar[int]
+    database: str
+    request_id: str
+    idempotency_key: str
+    log_position: int
+    internal: _internal_pb2.InternalContext
+    timeout_ms: int
+    job: JobContext
+    client_time_ms: int
+    commit: _commit_pb2.Commit
+    get_log_position: _commit_pb2.GetLogPosition
+    get_snapshot: _read_pb2.GetSnapshot
+    list_blocks: _read_pb2.ListBlocks
+    read_block: _read_pb2.ReadBlock
+    peer: _peer_pb2.PeerRequest
+    create_database: _commit_pb2.CreateDatabase
+    drop_database: _commit_pb2.DropDatabase
+    get_outcome: GetOutcome
+    resolve: Resolve
+    list_tables: _read_pb2.ListTables
+    list_history: _read_pb2.ListHistory
+    list_databases: _read_pb2.ListDatabases
+    get_cluster_status: _cluster_pb2.GetClusterStatus
+    create_tag: _history_pb2.CreateTag
+    delete_tag: _history_pb2.DeleteTag
+    list_tags: _history_pb2.ListTags
+    restore: _history_pb2.Restore
+    watch: _history_pb2.Watch
+    expire_versions: _history_pb2.ExpireVersions
+    estimate_release: _history_pb2.EstimateRelease
+    get_erasure: _history_pb2.GetErasure
+    list_offsets: _offset_pb2.ListOffsets
+    begin_transaction: _transaction_pb2.BeginTransaction
+    stage_batch: _transaction_pb2.StageBatch
+    renew_transaction: _transaction_pb2.RenewTransaction
+    rollback_transaction: _transaction_pb2.RollbackTransaction
+    resume_transaction: _transaction_pb2.ResumeTransaction
+    abort_transaction: _transaction_pb2.AbortTransaction
+    get_transaction: _transaction_pb2.GetTransaction
+    list_transactions: _transaction_pb2.ListTransactions
+    list_batches: _transaction_pb2.ListBatches
+    commit_rows: _rows_pb2.CommitRows
+    encode_rows: _rows_pb2.EncodeRows
+    read_rows: _rows_pb2.ReadRows
+    def __init__(self, database: _Optional[str] = ..., request_id: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., log_position: _Optional[int] = ..., internal: _Optional[_Union[_internal_pb2.InternalContext, _Mapping]] = ..., timeout_ms: _Optional[int] = ..., job: _Optional[_Union[JobContext, _Mapping]] = ..., client_time_ms: _Optional[int] = ..., commit: _Optional[_Union[_commit_pb2.Commit, _Mapping]] = ..., get_log_position: _Optional[_Union[_commit_pb2.GetLogPosition, _Mapping]] = ..., get_snapshot: _Optional[_Union[_read_pb2.GetSnapshot, _Mapping]] = ..., list_blocks: _Optional[_Union[_read_pb2.ListBlocks, _Mapping]] = ..., read_block: _Optional[_Union[_read_pb2.ReadBlock, _Mapping]] = ..., peer: _Optional[_Union[_peer_pb2.PeerRequest, _Mapping]] = ..., create_database: _Optional[_Union[_commit_pb2.CreateDatabase, _Mapping]] = ..., drop_database: _Optional[_Union[_commit_pb2.DropDatabase, _Mapping]] = ..., get_outcome: _Optional[_Union[GetOutcome, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., list_tables: _Optional[_Union[_read_pb2.ListTables, _Mapping]] = ..., list_history: _Optional[_Union[_read_pb2.ListHistory, _Mapping]] = ..., list_databases: _Optional[_Union[_read_pb2.ListDatabases, _Mapping]] = ..., get_cluster_status: _Optional[_Union[_cluster_pb2.GetClusterStatus, _Mapping]] = ..., create_tag: _Optional[_Union[_history_pb2.CreateTag, _Mapping]] = ..., delete_tag: _Optional[_Union[_history_pb2.DeleteTag, _Mapping]] = ..., list_tags: _Optional[_Union[_history_pb2.ListTags, _Mapping]] = ..., restore: _Optional[_Union[_history_pb2.Restore, _Mapping]] = ..., watch: _Optional[_Union[_history_pb2.Watch, _Mapping]] = ..., expire_versions: _Optional[_Union[_history_pb2.ExpireVersions, _Mapping]] = ..., estimate_release: _Optional[_Union[_history_pb2.EstimateRelease, _Mapping]] = ..., get_erasure: _Optional[_Union[_history_pb2.GetErasure, _Mapping]] = ..., list_offsets: _Optional[_Union[_offset_pb2.ListOffsets, _Mapping]] = ..., begin_transaction: _Optional[_Union[_transaction_pb2.BeginTransaction, _Mapping]] = ..., stage_batch: _Optional[_Union[_transaction_pb2.StageBatch, _Mapping]] = ..., renew_transaction: _Optional[_Union[_transaction_pb2.RenewTransaction, _Mapping]] = ..., rollback_transaction: _Optional[_Union[_transaction_pb2.RollbackTransaction, _Mapping]] = ..., resume_transaction: _Optional[_Union[_transaction_pb2.ResumeTransaction, _Mapping]] = ..., abort_transaction: _Optional[_Union[_transaction_pb2.AbortTransaction, _Mapping]] = ..., get_transaction: _Optional[_Union[_transaction_pb2.GetTransaction, _Mapping]] = ..., list_transactions: _Optional[_Union[_transaction_pb2.ListTransactions, _Mapping]] = ..., list_batches: _Optional[_Union[_transaction_pb2.ListBatches, _Mapping]] = ..., commit_rows: _Optional[_Union[_rows_pb2.CommitRows, _Mapping]] = ..., encode_rows: _Optional[_Union[_rows_pb2.EncodeRows, _Mapping]] = ..., read_rows: _Optional[_Union[_rows_pb2.ReadRows, _Mapping]] = ...) -> None: ...
+
+class Response(_message.Message):
+    __slots__ = ("replayed", "leader_address", "undone", "failure", "receipt", "log_status", "snapshot", "block_page", "block_content", "located_block", "peer", "outcome", "table_page", "history_page", "database_page", "cluster", "tag_page", "release_estimate", "erasure", "offset_page", "transaction", "transaction_page", "batch_page", "encoded_rows", "row_page")
+    REPLAYED_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    UNDONE_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    LOG_STATUS_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_PAGE_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_CONTENT_FIELD_NUMBER: _ClassVar[int]
+    LOCATED_BLOCK_FIELD_NUMBER: _ClassVar[int]
+    PEER_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    TABLE_PAGE_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_PAGE_FIELD_NUMBER: _ClassVar[int]
+    DATABASE_PAGE_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    TAG_PAGE_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_ESTIMATE_FIELD_NUMBER: _ClassVar[int]
+    ERASURE_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_PAGE_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_PAGE_FIELD_NUMBER: _ClassVar[int]
+    BATCH_PAGE_FIELD_NUMBER: _ClassVar[int]
+    ENCODED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    ROW_PAGE_FIELD_NUMBER: _ClassVar[int]
+    replayed: bool
+    leader_address: str
+    undone: bool
+    failure: _failure_pb2.Failure
+    receipt: _commit_pb2.CommitReceipt
+    log_status: _commit_pb2.LogStatus
+    snapshot: _read_pb2.SnapshotDescriptor
+    block_page: _read_pb2.BlockPage
+    block_content: _read_pb2.BlockContent
+    located_block: _internal_pb2.LocatedBlock
+    peer: _peer_pb2.PeerResponse
+    outcome: OutcomeReport
+    table_page: _read_pb2.TablePage
+    history_page: _read_pb2.HistoryPage
+    database_page: _read_pb2.DatabasePage
+    cluster: _cluster_pb2.ClusterDescriptor
+    tag_page: _history_pb2.TagPage
+    release_estimate: _history_pb2.ReleaseEstimatePage
+    erasure: _history_pb2.ErasureStatus
+    offset_page: _offset_pb2.OffsetPage
+    transaction: _transaction_pb2.TransactionDescriptor
+    transaction_page: _transaction_pb2.TransactionPage
+    batch_page: _transaction_pb2.BatchPage
+    encoded_rows: _rows_pb2.EncodedRows
+    row_page: _rows_pb2.RowPage
+    def __init__(self, replayed: bool = ..., leader_address: _Optional[str] = ..., undone: bool = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., receipt: _Optional[_Union[_commit_pb2.CommitReceipt, _Mapping]] = ..., log_status: _Optional[_Union[_commit_pb2.LogStatus, _Mapping]] = ..., snapshot: _Optional[_Union[_read_pb2.SnapshotDescriptor, _Mapping]] = ..., block_page: _Optional[_Union[_read_pb2.BlockPage, _Mapping]] = ..., block_content: _Optional[_Union[_read_pb2.BlockContent, _Mapping]] = ..., located_block: _Optional[_Union[_internal_pb2.LocatedBlock, _Mapping]] = ..., peer: _Optional[_Union[_peer_pb2.PeerResponse, _Mapping]] = ..., outcome: _Optional[_Union[OutcomeReport, _Mapping]] = ..., table_page: _Optional[_Union[_read_pb2.TablePage, _Mapping]] = ..., history_page: _Optional[_Union[_read_pb2.HistoryPage, _Mapping]] = ..., database_page: _Optional[_Union[_read_pb2.DatabasePage, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.ClusterDescriptor, _Mapping]] = ..., tag_page: _Optional[_Union[_history_pb2.TagPage, _Mapping]] = ..., release_estimate: _Optional[_Union[_history_pb2.ReleaseEstimatePage, _Mapping]] = ..., erasure: _Optional[_Union[_history_pb2.ErasureStatus, _Mapping]] = ..., offset_page: _Optional[_Union[_offset_pb2.OffsetPage, _Mapping]] = ..., transaction: _Optional[_Union[_transaction_pb2.TransactionDescriptor, _Mapping]] = ..., transaction_page: _Optional[_Union[_transaction_pb2.TransactionPage, _Mapping]] = ..., batch_page: _Optional[_Union[_transaction_pb2.BatchPage, _Mapping]] = ..., encoded_rows: _Optional[_Union[_rows_pb2.EncodedRows, _Mapping]] = ..., row_page: _Optional[_Union[_rows_pb2.RowPage, _Mapping]] = ...) -> None: ...
+
+class JobContext(_message.Message):
+    __slots__ = ("summary", "retries_conflicts")
+    SUMMARY_FIELD_NUMBER: _ClassVar[int]
+    RETRIES_CONFLICTS_FIELD_NUMBER: _ClassVar[int]
+    summary: _commit_pb2.JobSummary
+    retries_conflicts: bool
+    def __init__(self, summary: _Optional[_Union[_commit_pb2.JobSummary, _Mapping]] = ..., retries_conflicts: bool = ...) -> None: ...
+
+class GetOutcome(_message.Message):
+    __slots__ = ("transaction_id",)
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    def __init__(self, transaction_id: _Optional[str] = ...) -> None: ...
+
+class Resolve(_message.Message):
+    __slots__ = ("transaction_id", "exempt_owner")
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    EXEMPT_OWNER_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    exempt_owner: str
+    def __init__(self, transaction_id: _Optional[str] = ..., exempt_owner: _Optional[str] = ...) -> None: ...
+
+class OutcomeReport(_message.Message):
+    __slots__ = ("state", "response", "log_position", "database_dropped")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        STATE_UNSPECIFIED: _ClassVar[OutcomeReport.State]
+        NOT_FOUND: _ClassVar[OutcomeReport.State]
+        COMMITTED: _ClassVar[OutcomeReport.State]
+        REFUSED: _ClassVar[OutcomeReport.State]
+        CANCELLED: _ClassVar[OutcomeReport.State]
+    STATE_UNSPECIFIED: OutcomeReport.State
+    NOT_FOUND: OutcomeReport.State
+    COMMITTED: OutcomeReport.State
+    REFUSED: OutcomeReport.State
+    CANCELLED: OutcomeReport.State
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    RESPONSE_FIELD_NUMBER: _ClassVar[int]
+    LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
+    DATABASE_DROPPED_FIELD_NUMBER: _ClassVar[int]
+    state: OutcomeReport.State
+    response: Response
+    log_position: int
+    database_dropped: bool
+    def __init__(self, state: _Optional[_Union[OutcomeReport.State, str]] = ..., response: _Optional[_Union[Response, _Mapping]] = ..., log_position: _Optional[int] = ..., database_dropped: bool = ...) -> None: ...
