@@ -9,6 +9,7 @@ import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.server.security.StoreDetails;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult;
 import java.util.ArrayList;
@@ -105,6 +106,6 @@ final class StoreFailureReporter {
     }
 
     private static String explainFailure(StorageException cause) {
-        return "The node cannot write to the store: " + cause.getMessage();
+        return StoreDetails.WRITE_FAILURE_PREFIX + ": " + cause.getMessage();
     }
 }

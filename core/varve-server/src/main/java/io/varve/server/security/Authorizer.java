@@ -26,14 +26,12 @@ public final class Authorizer {
         if (denial != null) {
             return CompletableFuture.completedFuture(denial);
         }
-        if (request.hasListDatabases()) {
-            return grant.coversAllDatabases() ? node.handle(request) : listCoveredDatabases(grant, request);
-        }
-        if (request.hasGetClusterStatus()
-                && !(grant.permission().includes(Permission.ADMIN) && grant.coversAllDatabases())) {
-            return node.handle(request).thenApply(Authorizer::removeStoreUri);
-        }
-        return node.handle(request);
+        CompletableFuture<Response> response = request.hasListDatabases() && !grant.coversAllDatabases()
+                ? listCoveredDatabases(grant, request)
+                : node.handle(request);
+        return grant.permission().includes(Permission.ADMIN) && grant.coversAllDatabases()
+                ? response
+                : response.thenApply(StoreDetails::removeDetails);
     }
 
     /** Returns the failure for a request that {@code grant} does not allow, or null. It reads no field of the operation. */
@@ -98,13 +96,5 @@ public final class Authorizer {
                             DatabasePage.newBuilder().addAllDatabases(covered).setHasMore(page.getHasMore()))
                     .build());
         });
-    }
-
-    private static Response removeStoreUri(Response response) {
-        return response.hasCluster()
-                ? response.toBuilder()
-                        .setCluster(response.getCluster().toBuilder().clearStoreUri())
-                        .build()
-                : response;
     }
 }

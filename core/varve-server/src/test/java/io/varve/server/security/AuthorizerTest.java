@@ -2,13 +2,19 @@ package io.varve.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.protocol.Failures;
 import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AuthorizerTest {
     @Test
@@ -19,6 +25,32 @@ class AuthorizerTest {
                 .isEmpty();
         assertThat(fetchStoreUri(new Grant("tenant", Permission.ADMIN, List.of("acme"), List.of())))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STORE_UNAVAILABLE", "CORRUPT_DATA", "LEADERSHIP_LOST", "INTERNAL", "TIMEOUT"})
+    void onlyOperatorsSeeObjectKeysInFailures(FailureCode code) {
+        String detail = "PUT http://store/shards/1/root: 403";
+        Response failure = Failures.newResponse(
+                code, (code == FailureCode.TIMEOUT ? StoreDetails.WRITE_FAILURE_PREFIX : "") + detail);
+        Authorizer authorizer = new Authorizer(request -> CompletableFuture.completedFuture(failure));
+        Request commit = Request.newBuilder()
+                .setDatabase("acme")
+                .setCommit(Commit.getDefaultInstance())
+                .build();
+
+        Failure redacted = authorizer
+                .executeRequest(new Grant("tenant", Permission.ADMIN, List.of("acme"), List.of()), commit)
+                .join()
+                .getFailure();
+
+        assertThat(redacted.getMessage()).doesNotContain("http", "shards/");
+        assertThat(redacted.toBuilder().clearMessage().build())
+                .isEqualTo(failure.getFailure().toBuilder().clearMessage().build());
+        assertThat(authorizer
+                        .executeRequest(Grant.forAllDatabases("operator", Permission.ADMIN), commit)
+                        .join())
+                .isEqualTo(failure);
     }
 
     private static String fetchStoreUri(Grant grant) {
