@@ -1,5 +1,7 @@
 # Isolating the tenants of a shard
 
+Most of the node's mechanisms below were [later replaced](flow-control.md).
+
 **Problem.** A commit waits for all earlier segments of its shard (R3), so one database's traffic sets the latency of all
 others. `bin/varve bench isolation` was written first. Its neighbors send 1,250 commits/s of `fleet` to one shard, and one
 more database floods that shard from other processes.

@@ -1,5 +1,7 @@
 # Overload
 
+Most of the node's mechanisms below were [later replaced](flow-control.md).
+
 **Problem.** Queues were bounded only in bytes. At three times its capacity a cluster filled its heap, clients re-sent,
 and nodes took each other's shards. All figures are single runs of `bench overload`; unless stated, the machine was busy
 with other work (load average 25 to 75). [Scale](../docs/scale.md#overload) has today's results.

@@ -49,8 +49,8 @@ final class GarbageScan {
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
-    /** The first test of a version needs seeks, which cost about as much as this many entries. */
-    private static final int NEW_VERSION_WORK_COUNT = 8;
+    /** Finding a span of a lineage costs about as much as this many entries. */
+    private static final int SPAN_WORK_COUNT = 16;
 
     record Entry(Family family, ByteString key, ByteString value) {}
 
@@ -209,8 +209,11 @@ final class GarbageScan {
     private boolean isInRetainedVersion(long writtenVersion, Predicate<Lineage> isInVersion) {
         Long version = retention.findCeiling(writtenVersion);
         while (version != null) {
-            workCount += lineages.containsKey(version) ? 1 : NEW_VERSION_WORK_COUNT;
-            if (isInVersion.test(lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key)))) {
+            Lineage lineage = lineages.computeIfAbsent(version, key -> new Lineage(view, name, database, key));
+            int knownSpanCount = lineage.getKnownSpanCount();
+            boolean isFound = isInVersion.test(lineage);
+            workCount += 1 + SPAN_WORK_COUNT * (lineage.getKnownSpanCount() - knownSpanCount);
+            if (isFound) {
                 return true;
             }
             Long nextRestore = getRestoreVersions().higher(version);

@@ -66,6 +66,11 @@ final class Lineage {
                         Versions.encodeKey(name, database.getFirstVersion()));
     }
 
+    /** Returns how many spans the lookups so far had to search for. */
+    int getKnownSpanCount() {
+        return database.getRestoreVersion() == 0 ? 0 : spans.size();
+    }
+
     long getVersion() {
         return version;
     }
