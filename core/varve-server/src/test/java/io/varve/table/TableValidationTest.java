@@ -121,6 +121,8 @@ class TableValidationTest {
                 database.newCommit().setTableMetadata("u", "varve.table.v1\njunkjunk".getBytes(UTF_8)),
                 "schema of table 'u'");
         assertRefused(database.newCommit().setTableMetadata("u", unknownType), "JUNK");
+        assertRefused(expectSchema(database.newCommit()).setTableMetadata("t", new byte[1]), "is no schema");
+        assertRefused(expectSchema(database.newCommit()).setTableMetadata("t", new byte[0]), "is no schema");
         assertRefused(expectSchema(database.newCommit()).setTableMetadata("t", otherType), "'time'");
         assertRefused(
                 expectSchema(database.newCommit())

@@ -1,5 +1,6 @@
 package io.varve.server.routing;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -33,6 +34,7 @@ final class ChangeValidator {
         boolean isTyped = isTyped(change, isStaged);
         isTypedBatch = isTyped && isStaged;
         try {
+            checkArgument(!removesSchema(change), "the new metadata is no schema; expected a schema, or truncate");
             schema = isTyped && !isStaged ? getValidator(getMetadata(change)) : null;
             if (schema != null && change.hasMetadata()) {
                 TableValidator previous = change.getTruncate() ? null : findValidator(change.getExpectedMetadata());
@@ -53,10 +55,10 @@ final class ChangeValidator {
         return isStaged
                 ? change.getAddedBlocksList().stream()
                         .allMatch(block -> TableValidator.isTypedBlock(block.getMetadata()))
-                : TableValidator.isTypedTable(getMetadata(change))
+                : removesSchema(change) || (TableValidator.isTypedTable(getMetadata(change))
                         && (change.hasMetadata()
                                 || change.getAddedBlocksCount() > 0
-                                || change.getStagedBlockCount() > 0);
+                                || change.getStagedBlockCount() > 0));
     }
 
     boolean needsContent() {
@@ -88,6 +90,13 @@ final class ChangeValidator {
                             .addAllColumnHashes(columnHashes)
                             .setRequiresNewTable(requiresNewTable));
         }
+    }
+
+    private static boolean removesSchema(TableChange change) {
+        return change.hasMetadata()
+                && !change.getTruncate()
+                && TableValidator.isTypedTable(change.getExpectedMetadata())
+                && !TableValidator.isTypedTable(change.getMetadata());
     }
 
     private static ByteString getMetadata(TableChange change) {
