@@ -1,5 +1,6 @@
 package io.varve.sql.internal.importer;
 
+import java.nio.channels.SeekableByteChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.AbstractIterator;
@@ -42,7 +43,7 @@ final class ArrowFile implements SourceFile {
     ArrowFile(SqlSession session, Path path) throws IOException {
         this.session = session;
         this.path = path;
-        try (ArrowReader reader = openReader()) {
+        try (ArrowReader reader = openReader(Files.newByteChannel(path))) {
             fields = reader.getVectorSchemaRoot().getSchema().getFields();
             schema = ArrowRows.inferSchema(reader.getVectorSchemaRoot().getSchema(), reader);
         }
@@ -67,20 +68,22 @@ final class ArrowFile implements SourceFile {
         return relation;
     }
 
-    private ArrowReader openReader() throws IOException {
+    private ArrowReader openReader(SeekableByteChannel channel) throws IOException {
         try (InputStream input = Files.newInputStream(path)) {
             return Arrays.equals(input.readNBytes(FILE_PREFIX.length), FILE_PREFIX)
                     ? new ArrowFileReader(
-                            Files.newByteChannel(path), session.getAllocator(), CommonsCompressionFactory.INSTANCE)
+                            channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE)
                     : new ArrowStreamReader(
-                            Files.newByteChannel(path), session.getAllocator(), CommonsCompressionFactory.INSTANCE);
+                            channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE);
         }
     }
 
     private Iterator<RowSource.Batch> scanColumns(List<Column> selected) {
+        SeekableByteChannel channel;
         ArrowReader reader;
         try {
-            reader = openReader();
+            channel = Files.newByteChannel(path);
+            reader = openReader(channel);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -91,6 +94,9 @@ final class ArrowFile implements SourceFile {
             protected RowSource.@Nullable Batch computeNext() {
                 try {
                     if (!reader.loadNextBatch()) {
+                        if (reader instanceof ArrowStreamReader) {
+                            checkEndOfStream(channel);
+                        }
                         reader.close();
                         return endOfData();
                     }
@@ -103,6 +109,17 @@ final class ArrowFile implements SourceFile {
                 }
             }
         };
+    }
+
+    /** The reader ignores what follows an end-of-stream marker, and takes part of a 4-byte message prefix for the end. */
+    private static void checkEndOfStream(SeekableByteChannel channel) throws IOException {
+        if (channel.position() < channel.size()) {
+            throw new IOException("the stream ends at byte %s of %s; expected one stream in each file"
+                    .formatted(channel.position(), channel.size()));
+        }
+        if (channel.size() % Integer.BYTES != 0) {
+            throw new IOException("the stream is truncated at byte " + channel.size());
+        }
     }
 
     private VectorSchemaRoot convertBatch(ArrowReader reader, List<Column> selected) throws IOException {

@@ -73,7 +73,7 @@ final class DeclaredTypes {
             return file.source().hasExportedType(column)
                     || session.hasRow(file.source().openRelation(), condition);
         } catch (TableException e) {
-            throw InputFile.describeFailure(file.name(), e);
+            throw file.describeReadFailure(e);
         }
     }
 

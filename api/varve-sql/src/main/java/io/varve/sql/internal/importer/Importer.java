@@ -193,7 +193,7 @@ public final class Importer {
         } catch (TableException e) {
             Matcher inexact = INEXACT_VALUE.matcher(String.valueOf(e.getMessage()));
             if (!inexact.find()) {
-                throw InputFile.describeFailure(file.name(), e);
+                throw file.describeReadFailure(e);
             }
             Column column = schema.columns().get(Integer.parseInt(inexact.group(1)));
             if (isGuess && !isDeclared.test(column.name())) {

@@ -1,5 +1,9 @@
 package io.varve.sql.internal.importer;
 
+import java.io.EOFException;
+import java.sql.SQLException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import java.io.BufferedInputStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -75,6 +79,8 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
                 .replaceFirst("Source: REDACTED [^;]*; ", "");
         if (cause instanceof CharacterCodingException) {
             message = "the text is not valid in the encoding that --encoding names";
+        } else if (cause instanceof EOFException) {
+            message = "the file is truncated";
         } else if (message.contains("\"maximum_object_size\"")) {
             message = "a JSON object exceeds the limit of 16 MiB";
         } else if (message.contains("Malformed JSON in file")) {
@@ -83,6 +89,13 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
         }
         // DuckDB appends the stack trace of a failed Arrow reader to its message.
         return new TableException("Cannot import '" + name + "': " + message.replaceFirst("(?s)\n\tat .*", ""), error);
+    }
+
+    /** Like {@link #describeFailure}, and names the column that DuckDB cannot read, if there is one. */
+    TableException describeReadFailure(TableException error) {
+        Optional<TableException> columnError =
+                Throwables.getRootCause(error) instanceof SQLException ? source.findColumnError() : Optional.empty();
+        return describeFailure(name, columnError.orElse(error));
     }
 
     Optional<SourceColumn> findColumn(String columnName) {
@@ -98,6 +111,14 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
         }
     }
 
+    /** {@link GZIPInputStream} would silently end at a damaged member header, or at data after a member. */
+    private static InputStream openGzip(InputStream input) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(input, 1 << 16))
+                .setDecompressConcatenated(true)
+                .get();
+    }
+
     /** Returns a regular, uncompressed file in UTF-8, because an import reads its input more than once. */
     private static Path prepareFile(SqlSession session, String name, Charset encoding) throws IOException {
         boolean isCompressed = name.endsWith(".gz");
@@ -106,7 +127,7 @@ record InputFile(String name, long sizeBytes, SourceFile source) {
         }
         Path copy = session.createTemporaryPath();
         try (InputStream raw = name.equals("-") ? System.in : new FileInputStream(name);
-                InputStream input = isCompressed ? new GZIPInputStream(raw, 1 << 16) : raw) {
+                InputStream input = isCompressed ? openGzip(raw) : raw) {
             if (encoding.equals(UTF_8)) {
                 Files.copy(input, copy);
             } else {

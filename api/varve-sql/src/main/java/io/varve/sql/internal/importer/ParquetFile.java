@@ -1,5 +1,7 @@
 package io.varve.sql.internal.importer;
 
+import java.sql.ResultSet;
+import io.varve.table.TableException;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.SqlText;
 import io.varve.sql.internal.query.ValueSql;
@@ -31,9 +33,10 @@ final class ParquetFile implements SourceFile {
         this.path = path;
         schema = new ParquetSchema(session, path);
         typedColumns = session.describeQuery("FROM " + openRelation());
+        ParquetDurations durations = ParquetDurations.readFooter(session, path);
         for (Column column : typedColumns) {
-            columns.add(SourceColumn.ofTyped(
-                    column.name(), schema.hasInt96(columns.size()) ? convertInt96(column) : ValueSql.ofColumn(column)));
+            ValueSql value = schema.hasInt96(columns.size()) ? convertInt96(column) : ValueSql.ofColumn(column);
+            columns.add(SourceColumn.ofTyped(column.name(), durations.convertColumn(column.name(), value)));
         }
     }
 
@@ -76,6 +79,27 @@ final class ParquetFile implements SourceFile {
             }
             return partitions;
         });
+    }
+
+    /** A column with a declared numeric type takes a duration's count, as the file stores it. */
+    @Override
+    public SourceColumn readAsNumbers(SourceColumn column) {
+        Column stored = typedColumns.get(columns.indexOf(column));
+        return stored.type().equals(ColumnType.BIGINT)
+                ? SourceColumn.ofTyped(column.name(), ValueSql.ofColumn(stored))
+                : column;
+    }
+
+    @Override
+    public Optional<TableException> findColumnError() {
+        for (Column column : typedColumns) {
+            try {
+                session.query("SELECT bit_xor(hash(%s)) FROM %s".formatted(SqlText.quoteName(column.name()), openRelation()), ResultSet::next);
+            } catch (TableException e) {
+                return Optional.of(new TableException("column '" + column.name() + "': " + e.getMessage(), e));
+            }
+        }
+        return Optional.empty();
     }
 
     @Override

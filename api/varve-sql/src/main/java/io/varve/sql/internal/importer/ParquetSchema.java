@@ -19,21 +19,22 @@ import java.util.Set;
 /** What the footer of a Parquet file says that DuckDB's reader would silently alter or ignore. */
 final class ParquetSchema {
     private static final int MAX_DECIMAL_PRECISION = 38;
+    private static final String IS_UTC_NANOSECOND_TIME = "logical_type LIKE 'TimeType(isAdjustedToUTC=1%NanoSeconds%'";
 
     private final BitSet int96Columns = new BitSet();
     private final Map<String, ColumnType> exportedTypes = new HashMap<>();
 
-    private record Element(String name, boolean isInt96, int childCount, int precision) {}
+    private record Element(String name, boolean isInt96, int childCount, int precision, boolean isUtcNanosecondTime) {}
 
     /** Throws {@link TableException} if DuckDB would rename a column or round its values. */
     ParquetSchema(SqlSession session, Path path) {
         String file = SqlText.quoteInputPath(path);
         Iterator<Element> elements = session.query(
-                "SELECT name, type = 'INT96', num_children, precision FROM parquet_schema(" + file + ")", result -> {
+                "SELECT name, type = 'INT96', num_children, precision, " + IS_UTC_NANOSECOND_TIME + " FROM parquet_schema(" + file + ")", result -> {
                     List<Element> rows = new ArrayList<>();
                     while (result.next()) {
                         rows.add(new Element(
-                                result.getString(1), result.getBoolean(2), result.getInt(3), result.getInt(4)));
+                                result.getString(1), result.getBoolean(2), result.getInt(3), result.getInt(4), result.getBoolean(5)));
                     }
                     return rows.iterator();
                 });
@@ -83,6 +84,11 @@ final class ParquetSchema {
         if (field.precision() > MAX_DECIMAL_PRECISION) {
             throw new TableException("column '%s' is a DECIMAL of %s digits; the limit is %s"
                     .formatted(path, field.precision(), MAX_DECIMAL_PRECISION));
+        }
+        if (field.isUtcNanosecondTime()) {
+            throw new TableException(
+                    "column '%s' is a UTC time in nanoseconds, which the Parquet reader would round; write it in microseconds, or as Arrow"
+                            .formatted(path));
         }
         boolean hasInt96 = field.isInt96();
         Set<String> names = new HashSet<>();

@@ -112,7 +112,7 @@ final class SchemaInference {
                 return true;
             });
         } catch (TableException e) {
-            throw InputFile.describeFailure(file.name(), e);
+            throw file.describeReadFailure(e);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.sql.internal.importer;
 
+import io.varve.table.TableException;
 import io.varve.table.ColumnType;
 import java.io.IOException;
 import java.util.List;
@@ -36,6 +37,11 @@ interface SourceFile {
     /** Returns {@code column} as the source of a column whose numeric type is declared, and not inferred. */
     default SourceColumn readAsNumbers(SourceColumn column) throws IOException {
         return column;
+    }
+
+    /** Reads each column alone and returns the first failure, if the errors of the format's reader name no column. */
+    default Optional<TableException> findColumnError() {
+        return Optional.empty();
     }
 
     /** Returns the first line on which the column at {@code columnIndex} has {@code value}, if the format has lines. */

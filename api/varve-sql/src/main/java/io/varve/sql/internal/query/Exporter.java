@@ -42,8 +42,26 @@ public final class Exporter {
             ArrowExporter.exportRows(session, table.getSchema(), rows, file);
         } else {
             session.createView("source", table.getSchema(), rows, 0);
-            exportRelation(session, "source", table.getSchema(), format, file, keepsExactText);
+            String relation = format == FileFormat.JSON || format == FileFormat.JSONL
+                    ? refuseJsonNulls("source", table.getSchema())
+                    : "source";
+            exportRelation(session, relation, table.getSchema(), format, file, keepsExactText);
         }
+    }
+
+    /** Returns a relation that fails at the JSON value null, which an import of a JSON file would read as SQL's null. */
+    private static String refuseJsonNulls(String relation, TableSchema schema) {
+        String checks = schema.columns().stream()
+                .filter(column -> column.type().containsType(ColumnType.JSON::equals))
+                .map(column -> "WHEN %s THEN error(%s) "
+                        .formatted(
+                                ValueSql.ofColumn(column)
+                                        .formatAnyPart(ColumnType.JSON, part -> "regexp_full_match(" + part.sql() + ", '\\s*null\\s*')"),
+                                SqlText.quoteString("column '" + column.name()
+                                        + "' has the JSON value null, which a JSON file cannot distinguish from SQL's null; "
+                                        + "export CSV, Parquet or Arrow, or use 'varve sql --format' to write both as null")))
+                .collect(Collectors.joining());
+        return checks.isEmpty() ? relation : "(FROM " + relation + " WHERE CASE " + checks + "ELSE true END)";
     }
 
     /** A repeated column name gets a numeric suffix. */
