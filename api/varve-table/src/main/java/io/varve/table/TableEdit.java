@@ -21,6 +21,7 @@ final class TableEdit {
     private final List<RowFilter> filters = new ArrayList<>();
     private @Nullable UpsertKeys keys;
     private boolean isCompacted;
+    private boolean removesDroppedColumns;
 
     private @Nullable TableSnapshot base;
     private @Nullable RowBounds newRowBounds;
@@ -62,8 +63,14 @@ final class TableEdit {
         return keys != null || !filters.isEmpty();
     }
 
-    void addCompaction() {
+    boolean removesDroppedColumns() {
+        return removesDroppedColumns;
+    }
+
+    /** Rewrites the small blocks or, with {@code removesDroppedColumns}, those that have a dropped column. */
+    void addCompaction(boolean removesDroppedColumns) {
         isCompacted = true;
+        this.removesDroppedColumns = removesDroppedColumns;
     }
 
     void addFilter(RowFilter filter) {

@@ -73,11 +73,12 @@ final class TableRewriter {
         for (TableEdit edit : edits) {
             TableSnapshot base = edit.getBase();
             if (base != null && edit.isCompacted()) {
-                List<BlockInfo> merged = selectSmallBlocks(
-                        base,
-                        mergedTableCount < Limits.MAX_TABLES_PER_COMMIT
-                                ? Table.MAX_MERGED_BLOCKS - mergedBlockCount
-                                : 0);
+                int maxCount = mergedTableCount < Limits.MAX_TABLES_PER_COMMIT
+                        ? Table.MAX_MERGED_BLOCKS - mergedBlockCount
+                        : 0;
+                List<BlockInfo> merged = edit.removesDroppedColumns()
+                        ? DroppedColumns.selectBlocks(base, maxCount)
+                        : selectSmallBlocks(base, maxCount);
                 mergedBlockCount += merged.size();
                 mergedTableCount += merged.isEmpty() ? 0 : 1;
                 candidates.put(edit, merged);

@@ -5,12 +5,16 @@ import io.varve.client.BlockInfo;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
+import io.varve.protocol.BufferPool;
 import io.varve.protocol.v1.FailureCode;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.arrow.vector.types.pojo.Field;
 
 /** A typed table in one version. It is thread-safe and holds no resources. */
 public final class TableSnapshot {
@@ -98,6 +102,22 @@ public final class TableSnapshot {
                 .map(column -> getSchema().getColumn(column.name()).name())
                 .collect(Collectors.toSet());
         return () -> new TableScan(snapshot, getName(), schema, names, blocks.iterator());
+    }
+
+    /** Starts to fetch the head of {@code block}. The result waits for its fields, which include dropped columns. */
+    @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
+    Supplier<List<Field>> fetchFields(BlockInfo block) {
+        BlockSource source = new BlockSource(block, new ColumnFetch(snapshot, getName(), block).fetchColumns(Set.of()));
+        return () -> {
+            try {
+                ByteBuffer content = source.acquireContent();
+                List<Field> fields = ArrowMessages.readSchema(content).getFields();
+                BufferPool.releaseBuffer(content.array());
+                return fields;
+            } catch (IllegalArgumentException e) {
+                throw RowBlock.describeInvalidBlock(getName(), block, e);
+            }
+        };
     }
 
     /** Throws {@link TableException} unless the table has every column of {@code expected}, with its type. */

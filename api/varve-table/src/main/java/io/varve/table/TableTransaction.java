@@ -98,12 +98,16 @@ public final class TableTransaction implements AutoCloseable {
      */
     public RewriteResult commit(WriteOptions options) {
         return runStep(options.newJob(job.getDatabase()), () -> {
-            List<String> arguments = operations.stream()
+            List<String> arguments = options.addOffsetsTo(operations.stream()
                     .flatMap(operation -> operation.get().stream())
-                    .toList();
-            job.runOnce(
-                    options.addOffsetsTo(arguments),
-                    () -> isCommitted ? compareWithCommit(options) : retryOnConflict(options));
+                    .toList());
+            try {
+                job.runOnce(arguments, () -> isCommitted ? compareWithCommit(options) : retryOnConflict(options));
+            } catch (AlreadyCommittedException e) {
+                if (!repeatsTextEncodedAppend(e.getExistingCommit(), arguments)) {
+                    throw e;
+                }
+            }
             return RewriteResult.fromJob(job, snapshot == null ? 0 : snapshot.getVersion());
         });
     }
@@ -117,9 +121,15 @@ public final class TableTransaction implements AutoCloseable {
 
     /** Merges the small blocks of {@code tables}, which must have no other operation. */
     void compactTables(List<String> tables) {
-        tables.forEach(table -> getEdit(table).addCompaction());
+        tables.forEach(table -> getEdit(table).addCompaction(/* removesDroppedColumns= */ false));
         operations.add(() -> List.of("compact"));
         operations.add(() -> tables);
+    }
+
+    /** Rewrites blocks of {@code table} that have a dropped column. It must have no other operation. */
+    void removeDroppedColumns(String table) {
+        getEdit(table).addCompaction(/* removesDroppedColumns= */ true);
+        operations.add(() -> List.of("remove-dropped-columns", table));
     }
 
     Job getJob() {
@@ -180,6 +190,14 @@ public final class TableTransaction implements AutoCloseable {
             // Its digest also records whether it created the table.
             return buildCommit(options, /* createsTables= */ false).commit();
         }
+    }
+
+    private boolean repeatsTextEncodedAppend(CommitResult commit, List<String> arguments) {
+        return isCommitted
+                && edits.size() == 1
+                && TextEncodedAppend.computeArguments(
+                                job.getDatabase(), edits.keySet().iterator().next(), commit)
+                        .equals(Optional.of(arguments));
     }
 
     private Optional<CommitResult> retryOnConflict(WriteOptions options) {

@@ -1,7 +1,11 @@
 package io.varve.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.client.BlockInfo;
+import io.varve.client.Snapshot;
+import io.varve.client.VarveClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -75,6 +79,34 @@ class SchemaChangeTest extends TableCommandTestBase {
         runJson("import", database, "t", file).assertExitCode(0);
 
         assertThat(queryRows(query)).isEqualTo("[[3500,7000,0,0,0]]");
+    }
+
+    @Test
+    void removesADroppedColumnFromBlocksOfEverySize() throws IOException {
+        importText("t", "t.csv", "id,c\n" + ("1," + "secret".repeat(1000) + "\n").repeat(700))
+                .assertExitCode(0);
+        changeColumn("drop", "c");
+        changeColumn("add", "c=VARCHAR");
+        importText("t", "t.csv", "id,c\n2,new\n").assertExitCode(0);
+        runJson("compact", database, "--dropped-columns", "--idempotency-key=k").assertExitCode(2);
+
+        for (int removedBlockCount : new int[] {2, 0}) {
+            assertThat(runJson("compact", database, "--dropped-columns")
+                            .parseJson(0)
+                            .get("removed_blocks")
+                            .intValue())
+                    .isEqualTo(removedBlockCount);
+        }
+
+        assertThat(queryRows("SELECT count(*), sum(id), max(c) FROM t")).isEqualTo("[[701,702,'new']]");
+        try (VarveClient client = connectClient()) {
+            Snapshot snapshot = client.getDatabase(database).getSnapshot();
+            for (BlockInfo block : snapshot.listBlocks("t")) {
+                assertThat(new String(block.getMetadata(), UTF_8)).doesNotContain("secret");
+                assertThat(new String(snapshot.readBlock("t", block.getId()), UTF_8))
+                        .doesNotContain("secret");
+            }
+        }
     }
 
     private void changeColumn(String operation, String... arguments) {

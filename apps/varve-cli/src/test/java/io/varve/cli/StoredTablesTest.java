@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,21 @@ class StoredTablesTest extends TableCommandTestBase {
 
         assertThat(queryRows("FROM types LIMIT 3")).isEqualTo(rows);
         assertThat(queryRows("FROM types OFFSET 3")).isEqualTo(rows);
+    }
+
+    @Test
+    void replaysAnImportOfValuesStoredAsSqlText() throws IOException {
+        String text = Files.readString(Path.of(FILES, "text_types.csv"));
+
+        JsonNode result =
+                importText("types", "t.csv", text, "--idempotency-key=types").parseJson(0);
+
+        assertThat(result.get("replayed").booleanValue()).isTrue();
+        assertThat(result.get("version").intValue()).isEqualTo(2);
+        assertThat(result.get("row_count").intValue()).isEqualTo(3);
+        importText("types", "t.csv", text.replace("23:59:59", "23:59:58"), "--idempotency-key=types")
+                .assertExitCode(5);
+        importText("other", "t.csv", text, "--idempotency-key=types").assertExitCode(5);
     }
 
     @Test

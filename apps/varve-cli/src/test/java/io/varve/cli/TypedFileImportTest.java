@@ -1,16 +1,16 @@
 package io.varve.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.zip.GZIPOutputStream;
-import java.io.ByteArrayOutputStream;
-import com.google.common.primitives.Bytes;
-import java.util.Arrays;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,7 +117,8 @@ class TypedFileImportTest extends TableCommandTestBase {
 
     @Test
     void importsTheCountOfADurationIntoANumericColumn() {
-        runJson("import", database, "t", getPath("duration_nanos.parquet"), "--type=v=BIGINT").assertExitCode(0);
+        runJson("import", database, "t", getPath("duration_nanos.parquet"), "--type=v=BIGINT")
+                .assertExitCode(0);
         importFile("duration_nanos.parquet").assertExitCode(0);
 
         assertThat(queryRows("SELECT v FROM t")).isEqualTo("[[1501],[1501]]");
@@ -127,11 +128,14 @@ class TypedFileImportTest extends TableCommandTestBase {
     @CsvSource({"JSON, null, v", "JSON[], [null], v[1]"})
     void exportsTheJsonValueNullExactlyOrNotAtAll(String type, String value, String part) throws IOException {
         Path source = directory.resolve("source.arrow");
-        runJson("sql", database, "SELECT " + value.replace("null", "'null'::JSON") + " AS v", "--file", source).assertExitCode(0);
+        runJson("sql", database, "SELECT " + value.replace("null", "'null'::JSON") + " AS v", "--file", source)
+                .assertExitCode(0);
         runJson("import", database, "t", source).assertExitCode(0);
 
         for (String format : List.of("json", "jsonl")) {
-            assertThat(runJson("export", database, "t", "--format", format).assertExitCode(1).stderr())
+            assertThat(runJson("export", database, "t", "--format", format)
+                            .assertExitCode(1)
+                            .stderr())
                     .contains("column 'v' has the JSON value null");
         }
         for (String format : List.of("csv", "parquet")) {
@@ -139,16 +143,21 @@ class TypedFileImportTest extends TableCommandTestBase {
             runJson("export", database, "t", "--file", file).assertExitCode(0);
             runJson("import", database, "t", file, "--type=v=" + type).assertExitCode(0);
         }
-        assertThat(queryRows("SELECT count(*), count_if(" + part + "::VARCHAR = 'null') FROM t")).isEqualTo("[[4,4]]");
+        assertThat(queryRows("SELECT count(*), count_if(" + part + "::VARCHAR = 'null') FROM t"))
+                .isEqualTo("[[4,4]]");
     }
 
     @Test
     void refusesAnArrowStreamThatIsConcatenatedOrTruncated() throws IOException {
         byte[] stream = Files.readAllBytes(getPath("valid.arrows"));
 
-        assertThat(importBytes("t.arrow", Bytes.concat(stream, stream)).assertExitCode(1).stderr())
+        assertThat(importBytes("t.arrow", Bytes.concat(stream, stream))
+                        .assertExitCode(1)
+                        .stderr())
                 .contains("expected one stream");
-        assertThat(importBytes("t.arrow", Arrays.copyOf(stream, stream.length - 6)).assertExitCode(1).stderr())
+        assertThat(importBytes("t.arrow", Arrays.copyOf(stream, stream.length - 6))
+                        .assertExitCode(1)
+                        .stderr())
                 .contains("truncated");
         importBytes("t.arrow", stream).assertExitCode(0);
     }
@@ -158,8 +167,12 @@ class TypedFileImportTest extends TableCommandTestBase {
         byte[] first = compressText("id\n1\n");
         byte[] second = compressText("2\n");
 
-        assertThat(importBytes("t.csv.gz", Bytes.concat(first, Arrays.copyOf(second, 7))).assertExitCode(1).stderr()).contains("truncated");
-        importBytes("t.csv.gz", Bytes.concat(first, "2\n".repeat(20).getBytes(UTF_8))).assertExitCode(1);
+        assertThat(importBytes("t.csv.gz", Bytes.concat(first, Arrays.copyOf(second, 7)))
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("truncated");
+        importBytes("t.csv.gz", Bytes.concat(first, "2\n".repeat(20).getBytes(UTF_8)))
+                .assertExitCode(1);
         importBytes("t.csv.gz", Bytes.concat(first, second)).assertExitCode(0);
 
         assertThat(queryRows("FROM t")).isEqualTo("[[1],[2]]");

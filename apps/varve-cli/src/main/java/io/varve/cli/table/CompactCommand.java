@@ -10,6 +10,7 @@ import io.varve.client.Snapshot;
 import io.varve.client.TableInfo;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
+import io.varve.table.DroppedColumns;
 import io.varve.table.RewriteResult;
 import io.varve.table.Table;
 import io.varve.table.TableException;
@@ -42,6 +43,11 @@ public final class CompactCommand extends CommitCommandBase {
             description = "The delay between passes of --continuous. Default: 10s.")
     private Duration interval = Duration.ofSeconds(10);
 
+    @Option(
+            names = "--dropped-columns",
+            description = "Rewrites every block that still has a dropped column, instead of the small blocks.")
+    private boolean removesDroppedColumns;
+
     // The tables of the current job, unless it is repeatable.
     private List<String> jobTables = List.of();
     private RewriteResult total = new RewriteResult(0, 0, 0, 0, false, false);
@@ -53,12 +59,15 @@ public final class CompactCommand extends CommitCommandBase {
 
     @Override
     protected Fields runMutation(Job job) {
+        WriteOptions options = WriteOptions.DEFAULT.withMessage(getMessage("Compact"));
         job.runOnce(
                 Stream.concat(Stream.of("compact"), tables.stream()).toList(),
-                () -> Table.compactTables(
-                        job.getDatabase(),
-                        job.isRepeatable() ? selectTables(job.getDatabase()) : jobTables,
-                        WriteOptions.DEFAULT.withMessage(getMessage("Compact"))));
+                () -> removesDroppedColumns
+                        ? DroppedColumns.removeValues(job.getDatabase(), jobTables.get(0), options)
+                        : Table.compactTables(
+                                job.getDatabase(),
+                                job.isRepeatable() ? selectTables(job.getDatabase()) : jobTables,
+                                options));
         addResult(RewriteResult.fromJob(job, total.version()));
         return TableMutationCommand.describeRewrite(total);
     }
@@ -70,8 +79,9 @@ public final class CompactCommand extends CommitCommandBase {
         Job job = newJob(database);
         if (job.isRepeatable()) {
             checkArgument(
-                    !isContinuous,
-                    "--continuous makes many versions, so it takes no --idempotency-key or --request-id");
+                    !isContinuous && !removesDroppedColumns,
+                    "%s can make many versions, so it takes no --idempotency-key or --request-id",
+                    isContinuous ? "--continuous" : "--dropped-columns");
             return runJob(job);
         }
         getInvocation().enableInterrupts();
@@ -134,8 +144,8 @@ public final class CompactCommand extends CommitCommandBase {
             try {
                 compactTable(database, name);
             } catch (TableException e) {
-                // An invalid table fails only the commands that name it.
-                if (!tables.isEmpty()) {
+                // An invalid table fails only the commands that name it, or that promise to remove its values.
+                if (!tables.isEmpty() || removesDroppedColumns) {
                     throw e;
                 }
                 reportSkippedTable(name, e);

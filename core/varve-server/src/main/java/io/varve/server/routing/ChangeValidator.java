@@ -1,6 +1,7 @@
 package io.varve.server.routing;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -55,10 +56,11 @@ final class ChangeValidator {
         return isStaged
                 ? change.getAddedBlocksList().stream()
                         .allMatch(block -> TableValidator.isTypedBlock(block.getMetadata()))
-                : removesSchema(change) || (TableValidator.isTypedTable(getMetadata(change))
-                        && (change.hasMetadata()
-                                || change.getAddedBlocksCount() > 0
-                                || change.getStagedBlockCount() > 0));
+                : removesSchema(change)
+                        || (TableValidator.isTypedTable(getMetadata(change))
+                                && (change.hasMetadata()
+                                        || change.getAddedBlocksCount() > 0
+                                        || change.getStagedBlockCount() > 0));
     }
 
     boolean needsContent() {

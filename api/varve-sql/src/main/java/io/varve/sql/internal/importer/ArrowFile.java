@@ -1,6 +1,5 @@
 package io.varve.sql.internal.importer;
 
-import java.nio.channels.SeekableByteChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.AbstractIterator;
@@ -15,6 +14,7 @@ import io.varve.table.TableSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -71,10 +71,8 @@ final class ArrowFile implements SourceFile {
     private ArrowReader openReader(SeekableByteChannel channel) throws IOException {
         try (InputStream input = Files.newInputStream(path)) {
             return Arrays.equals(input.readNBytes(FILE_PREFIX.length), FILE_PREFIX)
-                    ? new ArrowFileReader(
-                            channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE)
-                    : new ArrowStreamReader(
-                            channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE);
+                    ? new ArrowFileReader(channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE)
+                    : new ArrowStreamReader(channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE);
         }
     }
 

@@ -1,9 +1,5 @@
 package io.varve.sql.internal.importer;
 
-import java.io.EOFException;
-import java.sql.SQLException;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import java.io.BufferedInputStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,6 +10,8 @@ import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
 import io.varve.table.TableException;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,10 +21,12 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** A file of an import, by the name that the user gave. */
 record InputFile(String name, long sizeBytes, SourceFile source) {

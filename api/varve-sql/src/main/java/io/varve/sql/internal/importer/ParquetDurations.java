@@ -42,8 +42,8 @@ record ParquetDurations(List<Field> fields) {
     /** Ignores a {@code field} that does not match, because another program may have changed the column and kept the schema. */
     private static ColumnType convertType(ColumnType type, Field field) {
         if (type.isNested() && type.getChildren().size() == field.getChildren().size()) {
-            return type.withChildTypes(
-                    index -> convertType(type.getChildType(index), field.getChildren().get(index)));
+            return type.withChildTypes(index ->
+                    convertType(type.getChildType(index), field.getChildren().get(index)));
         }
         return type.equals(ColumnType.BIGINT) && field.getType() instanceof ArrowType.Duration ? INTERVAL : type;
     }
@@ -54,7 +54,8 @@ record ParquetDurations(List<Field> fields) {
         }
         return field.getType() instanceof ArrowType.Duration duration
                 ? formatInterval(name, value.sql(), duration.getUnit())
-                : value.mapChildren((child, index) -> convertValue(name, child, field.getChildren().get(index)));
+                : value.mapChildren((child, index) ->
+                        convertValue(name, child, field.getChildren().get(index)));
     }
 
     private static String formatInterval(String name, String count, TimeUnit unit) {
@@ -69,7 +70,8 @@ record ParquetDurations(List<Field> fields) {
                         count,
                         microseconds,
                         SqlText.quoteString("column '" + name + "' has the duration "),
-                        SqlText.quoteString(" in the unit " + unit
-                                + ", which INTERVAL cannot hold exactly; a BIGINT column, as from --type, takes the count"));
+                        SqlText.quoteString(
+                                " in the unit " + unit
+                                        + ", which INTERVAL cannot hold exactly; a BIGINT column, as from --type, takes the count"));
     }
 }

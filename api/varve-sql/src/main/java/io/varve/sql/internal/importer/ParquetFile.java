@@ -1,13 +1,13 @@
 package io.varve.sql.internal.importer;
 
-import java.sql.ResultSet;
-import io.varve.table.TableException;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.SqlText;
 import io.varve.sql.internal.query.ValueSql;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
+import io.varve.table.TableException;
 import java.nio.file.Path;
+import java.sql.ResultSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,7 +94,9 @@ final class ParquetFile implements SourceFile {
     public Optional<TableException> findColumnError() {
         for (Column column : typedColumns) {
             try {
-                session.query("SELECT bit_xor(hash(%s)) FROM %s".formatted(SqlText.quoteName(column.name()), openRelation()), ResultSet::next);
+                session.query(
+                        "SELECT bit_xor(hash(%s)) FROM %s".formatted(SqlText.quoteName(column.name()), openRelation()),
+                        ResultSet::next);
             } catch (TableException e) {
                 return Optional.of(new TableException("column '" + column.name() + "': " + e.getMessage(), e));
             }

@@ -30,11 +30,17 @@ final class ParquetSchema {
     ParquetSchema(SqlSession session, Path path) {
         String file = SqlText.quoteInputPath(path);
         Iterator<Element> elements = session.query(
-                "SELECT name, type = 'INT96', num_children, precision, " + IS_UTC_NANOSECOND_TIME + " FROM parquet_schema(" + file + ")", result -> {
+                "SELECT name, type = 'INT96', num_children, precision, " + IS_UTC_NANOSECOND_TIME
+                        + " FROM parquet_schema(" + file + ")",
+                result -> {
                     List<Element> rows = new ArrayList<>();
                     while (result.next()) {
                         rows.add(new Element(
-                                result.getString(1), result.getBoolean(2), result.getInt(3), result.getInt(4), result.getBoolean(5)));
+                                result.getString(1),
+                                result.getBoolean(2),
+                                result.getInt(3),
+                                result.getInt(4),
+                                result.getBoolean(5)));
                     }
                     return rows.iterator();
                 });

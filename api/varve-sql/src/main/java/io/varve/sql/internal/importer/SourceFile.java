@@ -1,7 +1,7 @@
 package io.varve.sql.internal.importer;
 
-import io.varve.table.TableException;
 import io.varve.table.ColumnType;
+import io.varve.table.TableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

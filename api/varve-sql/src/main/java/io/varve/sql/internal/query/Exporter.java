@@ -53,13 +53,18 @@ public final class Exporter {
     private static String refuseJsonNulls(String relation, TableSchema schema) {
         String checks = schema.columns().stream()
                 .filter(column -> column.type().containsType(ColumnType.JSON::equals))
-                .map(column -> "WHEN %s THEN error(%s) "
-                        .formatted(
-                                ValueSql.ofColumn(column)
-                                        .formatAnyPart(ColumnType.JSON, part -> "regexp_full_match(" + part.sql() + ", '\\s*null\\s*')"),
-                                SqlText.quoteString("column '" + column.name()
-                                        + "' has the JSON value null, which a JSON file cannot distinguish from SQL's null; "
-                                        + "export CSV, Parquet or Arrow, or use 'varve sql --format' to write both as null")))
+                .map(
+                        column -> "WHEN %s THEN error(%s) "
+                                .formatted(
+                                        ValueSql.ofColumn(column)
+                                                .formatAnyPart(
+                                                        ColumnType.JSON,
+                                                        part -> "regexp_full_match(" + part.sql()
+                                                                + ", '\\s*null\\s*')"),
+                                        SqlText.quoteString(
+                                                "column '" + column.name()
+                                                        + "' has the JSON value null, which a JSON file cannot distinguish from SQL's null; "
+                                                        + "export CSV, Parquet or Arrow, or use 'varve sql --format' to write both as null")))
                 .collect(Collectors.joining());
         return checks.isEmpty() ? relation : "(FROM " + relation + " WHERE CASE " + checks + "ELSE true END)";
     }
