@@ -10,6 +10,7 @@ import io.varve.client.Snapshot;
 import io.varve.client.Transaction;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
@@ -54,6 +55,21 @@ final class RuleScenarioTest extends ScenarioTestBase {
             await(database.newCommit().addBlock(TABLE, content).commitAsync());
             assertThat(remainingChecks.get()).isNegative();
         }
+    }
+
+    /** R11. */
+    @Test
+    void shedRepeatOfCommitIsNotRejected() {
+        RequestId savedId = RequestId.generate(environment.currentTimeMillis(), environment.getRandom());
+        await(newCommit(database, "a").requestId(savedId).commitAsync());
+        findLeader().getEnvironment().setOverloadInjector(() -> true);
+        messageFaults.addTrigger(
+                message -> message.request().hasResolve(),
+                message -> findLeader().getEnvironment().setOverloadInjector(() -> false));
+
+        assertThat(await(newCommit(database, "a").requestId(savedId).commitAsync())
+                        .replayed())
+                .isTrue();
     }
 
     /** R3. */
