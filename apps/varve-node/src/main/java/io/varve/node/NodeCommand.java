@@ -1,7 +1,7 @@
 package io.varve.node;
 
-import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.engine.stream.WritePolicy;
 import io.varve.node.options.DurationConverter;
 import io.varve.server.NodeAddresses;
 import io.varve.server.NodeOptions;

@@ -7,9 +7,7 @@ import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Requests;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -27,26 +25,6 @@ class SlowKeyTest {
         List<Long> latencies = measureCommitMillis(500);
 
         assertThat(Quantiles.percentiles().index(80).compute(latencies)).isLessThan(100);
-    }
-
-    @Test
-    void slotsKeepOneKeyThroughBrownouts() {
-        for (int round = 0; round < 4; round++) {
-            process.storeSlowdown = 10;
-            measureCommitMillis(50);
-            process.storeSlowdown = 1;
-            measureCommitMillis(150);
-        }
-        cluster.runSeconds(1);
-        Set<String> keys = new HashSet<>();
-        process.isSlowKey = key -> {
-            keys.add(key);
-            return false;
-        };
-
-        measureCommitMillis(1);
-
-        assertThat(keys).filteredOn(key -> key.contains("/log/")).hasSize(1);
     }
 
     /** Sends a commit every 10 ms, and returns the latencies of those that have completed by the end. */

@@ -7,6 +7,8 @@ public enum KeyClass {
     LOG,
     INDEX,
     DATA,
+    PACK,
+    STREAMS,
     ROOT,
     NODES,
     CLUSTER,

@@ -1,12 +1,16 @@
 package io.varve.engine.block;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ObjectEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.UnsettledBlocks;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
@@ -44,8 +48,8 @@ public final class BlockRegistry {
         return locations.iterator();
     }
 
-    /** Registers the segment {@code name}. {@code checksumSum} is the sum of the CRC-32C values of its blocks. */
-    public static void registerSegment(WriteBatch batch, String name, List<Integer> blockSizes, int checksumSum) {
+    /** Registers the pack {@code name}. {@code checksumSum} is the sum of the CRC-32C values of its blocks. */
+    static void registerPack(WriteBatch batch, String name, List<Integer> blockSizes, int checksumSum) {
         OBJECTS.put(
                 batch,
                 Keys.encode(name),
@@ -55,7 +59,7 @@ public final class BlockRegistry {
                         .build());
     }
 
-    /** Returns up to {@code maxCount} registered log segments whose names follow {@code afterName}. */
+    /** Returns up to {@code maxCount} registered segments of format version 1 whose names follow {@code afterName}. */
     public static List<BlockObject> findSegments(IndexView view, String afterName, int maxCount) {
         Cursor cursor = view.scan(
                 Family.OBJECTS,
@@ -74,6 +78,32 @@ public final class BlockRegistry {
         return entry.getBlockSizesCount() - entry.getReleasedIndexesCount();
     }
 
+    /** Returns the records that register the pack which {@code blocks} leave open. They are empty if there is none. */
+    public static WriteBatch registerOpenPack(UnsettledBlocks blocks) {
+        WriteBatch batch = new WriteBatch();
+        UnsettledBlocks.Pack pack = Iterables.getLast(blocks.listPacks(), null);
+        if (pack != null && !pack.isClosed()) {
+            registerPack(
+                    batch,
+                    ShardLayout.getPackName(pack.position()),
+                    pack.sections().stream()
+                            .flatMap(section -> section.getBlockSizesList().stream())
+                            .toList(),
+                    pack.sections().stream()
+                            .mapToInt(LogSection::getChecksumSum)
+                            .sum());
+        }
+        return batch;
+    }
+
+    /** Returns whether {@code name} is a pack that has been released. All before {@code openPackPosition} were registered (R14). */
+    public static boolean isReleasedPack(IndexView view, String name, long openPackPosition) {
+        return ShardLayout.parsePackPosition(name)
+                        .filter(position -> position < openPackPosition)
+                        .isPresent()
+                && !isRegistered(view, name);
+    }
+
     public static boolean isRegistered(IndexView view, String name) {
         return view.get(Family.OBJECTS, Keys.encode(name)) != null;
     }
@@ -81,7 +111,13 @@ public final class BlockRegistry {
     /** Removes the last reference to the object {@code name}, and queues its deletion. */
     public static void releaseObject(Decision decision, String name) {
         decision.getBatch().delete(Family.OBJECTS, Keys.encode(name));
-        SweepSchedule.addSingleSweep(decision, name.substring(0, name.lastIndexOf('/') + 1));
+        String directory = name.substring(0, name.lastIndexOf('/') + 1);
+        if (name.startsWith(ShardLayout.PACK_DIRECTORY)) {
+            // Other directories already have the repeated sweeps that find a late write (R1).
+            SweepSchedule.addSweep(decision.getBatch(), directory, SweepSchedule.getSingleSweepMillis(decision));
+        } else {
+            SweepSchedule.addSingleSweep(decision, directory);
+        }
     }
 
     static void registerUpload(Decision decision, UploadedObject upload, List<ByteString> relocationKeys) {

@@ -62,7 +62,7 @@ public final class BlockStore {
 
     /** Reads and verifies the stored bytes of a block. */
     public CompletableFuture<ByteString> readBlock(int shard, BlockLocation location) {
-        return coalescer.readBlock(ShardLayout.getShardPrefix(shard) + location.getObject(), location);
+        return coalescer.readBlock(ShardLayout.getObjectKey(shard, location.getObject()), location);
     }
 
     /** Returns the concatenation of {@code parts}, which are ascending ranges of one block. */

@@ -66,9 +66,10 @@ public final class ReleaseQueue {
 
         ReleaseEntry entry = RELEASES.parseValue(cursor.getValue());
         Map<Family, Long> deletedBytes = new EnumMap<>(Family.class);
-        // The open segment may hold expired blocks, and is not registered until it is cut.
-        if (entry.getLogPosition() == decision.getLogPosition()) {
-            return Optional.of(new Step(name, false, deletedBytes));
+        // The open pack may hold expired blocks, and is not registered until it is closed.
+        if (decision.getOpenPack().position() <= entry.getLogPosition()) {
+            decision.closePack();
+            return Optional.of(new Step(name, true, deletedBytes));
         }
         GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));
         GarbageScan.Page page = scan.readPage(GarbageScan.ALL_FAMILIES, entry.getContinuation(), maxEntryCount);

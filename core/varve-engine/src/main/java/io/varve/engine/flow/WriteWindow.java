@@ -16,6 +16,9 @@ public final class WriteWindow {
 
     private static final int MAX_GROWTH_FACTOR = 64;
 
+    /** A first burst must not fill a slow link for many seconds. On a fast one, the first reply widens the window. */
+    private static final int INITIAL_GROWTH_FACTOR = 4;
+
     /** Each write needs a connection. Opening thousands would slow all writes of the node, and so need more still. */
     private static final int MAX_WRITE_COUNT = 256;
 
@@ -32,7 +35,7 @@ public final class WriteWindow {
     public WriteWindow(long minBytes, Environment environment) {
         this.environment = environment;
         this.minBytes = minBytes;
-        this.windowBytes = MAX_GROWTH_FACTOR * minBytes;
+        this.windowBytes = INITIAL_GROWTH_FACTOR * minBytes;
     }
 
     /** Counts {@code byteCount} until {@code write} completes. */

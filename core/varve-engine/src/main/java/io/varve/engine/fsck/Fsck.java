@@ -1,9 +1,12 @@
 package io.varve.engine.fsck;
 
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.identity.StoredRoots;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamOptions;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ObjectStore;
@@ -38,11 +41,14 @@ public final class Fsck {
     private static CompletableFuture<FsckReport> checkShards(StoreClient store, int shardCount, TableCheck tableCheck) {
         ReportBuilder report = new ReportBuilder();
         IndexCache cache = new IndexCache(INDEX_CACHE_BYTES, store.getEnvironment());
+        Streams streams = new Streams(store, StreamOptions.READ_ONLY, new StoredRoots());
         return Futures.runConcurrently(
                         IntStream.range(0, shardCount).boxed().toList(),
                         PARALLEL_SHARD_COUNT,
-                        shard -> checkShard(new ShardScanner(new ShardLog(store, shard), cache), report, tableCheck),
+                        shard -> checkShard(
+                                new ShardScanner(new ShardLog(store, shard), streams, cache), report, tableCheck),
                         store.getEventLoop())
+                .thenCompose(ignored -> new StreamCheck(store, report).checkStreams())
                 .thenApply(ignored -> report.build());
     }
 

@@ -59,12 +59,17 @@ final class ListingCheck {
 
     private Status classifyObject(IndexView view, String name, Set<String> indexFiles, Set<String> duplicates) {
         if (ShardLayout.parseSlot(name).isPresent()) {
-            return LogRetention.isGarbage(view, scanner.getRoot().checkpoint(), name, duplicates.contains(name))
+            return LogRetention.isGarbage(view, scanner.getRoot(), name, duplicates.contains(name))
                     ? Status.GARBAGE
                     : Status.NEEDED;
         }
         if (ShardLayout.parseIndexEpoch(name).isPresent()) {
             return indexFiles.contains(name) ? Status.INDEX_FILE : Status.GARBAGE;
+        }
+        if (ShardLayout.parsePackPosition(name).isPresent()) {
+            return BlockRegistry.isReleasedPack(view, name, scanner.getRoot().getCheckpoint())
+                    ? Status.GARBAGE
+                    : Status.NEEDED;
         }
         if (name.equals("root") || BlockRegistry.isRegistered(view, name)) {
             return Status.NEEDED;

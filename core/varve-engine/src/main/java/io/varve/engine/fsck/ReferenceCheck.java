@@ -8,6 +8,7 @@ import io.varve.engine.catalog.LatestTables;
 import io.varve.engine.catalog.PreparedCommits;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.SlotCopies;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Keys;
@@ -51,8 +52,13 @@ final class ReferenceCheck {
     /** The registered blocks minus the references to blocks. */
     private long unreferencedBlockCount;
 
-    /** A block with its current location. {@code owner} names its database, and its table or transaction. */
-    private record Reference(LocatedBlock block, boolean isRegistered, String owner, ByteString tableMetadata) {}
+    /** A block with its current location, and the one to read, which differs until it is settled. {@code owner} names its database, and its table or transaction. */
+    private record Reference(
+            LocatedBlock block,
+            BlockLocation readLocation,
+            boolean isRegistered,
+            String owner,
+            ByteString tableMetadata) {}
 
     ReferenceCheck(ShardScanner scanner, ReportBuilder report, TableCheck tableCheck) {
         this.tableCheck = tableCheck;
@@ -133,7 +139,7 @@ final class ReferenceCheck {
         List<List<Reference>> groups = new ArrayList<>();
         BlockLocation previous = BlockLocation.getDefaultInstance();
         for (Reference reference : references) {
-            BlockLocation location = reference.block().getLocation();
+            BlockLocation location = reference.readLocation();
             long gapBytes = location.getOffset() - previous.getOffset() - previous.getSize();
             if (groups.isEmpty()
                     || !location.getObject().equals(previous.getObject())
@@ -162,8 +168,8 @@ final class ReferenceCheck {
     }
 
     private CompletableFuture<Void> verifyBlocks(List<Reference> references) {
-        BlockLocation first = references.get(0).block().getLocation();
-        BlockLocation last = references.get(references.size() - 1).block().getLocation();
+        BlockLocation first = references.get(0).readLocation();
+        BlockLocation last = references.get(references.size() - 1).readLocation();
         String key = scanner.getKey(first.getObject());
         ByteRange range = new ByteRange.Slice(
                 first.getOffset(), Math.toIntExact(last.getOffset() + last.getSize() - first.getOffset()));
@@ -173,7 +179,7 @@ final class ReferenceCheck {
                         range,
                         Priority.BACKGROUND,
                         (copyKey, bytes) -> references.stream()
-                                .map(reference -> extractBlock(copyKey, bytes, first.getOffset(), reference.block()))
+                                .map(reference -> extractBlock(copyKey, bytes, first.getOffset(), reference))
                                 .toList())
                 .thenApplyAsync(
                         blocks -> IntStream.range(0, blocks.size())
@@ -186,18 +192,34 @@ final class ReferenceCheck {
                         finding -> report.addFinding(finding.kind(), finding.key(), finding.detail())));
     }
 
-    private static BlockContent extractBlock(String key, ByteBuffer range, long rangeOffset, LocatedBlock block) {
-        BlockLocation location = block.getLocation();
+    /** A segment is trimmed only after its blocks are settled (S5), so reading it before the pack cannot miss both. */
+    private CompletableFuture<Void> verifyBlock(Reference reference) {
+        BlockLocation location = reference.block().getLocation();
+        return verifyBlocks(List.of(reference))
+                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
+                                && !location.equals(reference.readLocation())
+                        ? verifyBlock(new Reference(
+                                reference.block(), location, true, reference.owner(), reference.tableMetadata()))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private boolean isUnsettled(String name) {
+        return ShardLayout.parsePackPosition(name).orElse(0L)
+                > scanner.getUnsettledBlocks().root().getCheckpoint();
+    }
+
+    private static BlockContent extractBlock(String key, ByteBuffer range, long rangeOffset, Reference reference) {
+        BlockLocation location = reference.readLocation();
         int offset = (int) Math.min(range.remaining(), location.getOffset() - rangeOffset);
         ByteBuffer bytes =
                 range.slice(range.position() + offset, Math.min(location.getSize(), range.remaining() - offset));
         return BlockContent.newBuilder()
-                .setBlock(block.getBlock())
+                .setBlock(reference.block().getBlock())
                 .setData(ObjectFormat.verifyRange(key, bytes, location.getSize(), location.getChecksum()))
                 .build();
     }
 
-    private static List<Reference> findReferences(IndexView view, Family family, ByteString key) {
+    private List<Reference> findReferences(IndexView view, Family family, ByteString key) {
         ByteString value = view.get(family, key.toByteArray());
         if (value == null || (family == Family.JOURNALS && !Journals.holdsReferences(view, key.toByteArray()))) {
             return List.of();
@@ -207,6 +229,7 @@ final class ReferenceCheck {
                 .map(block -> Relocations.relocateBlock(view, block))
                 .map(block -> new Reference(
                         block,
+                        scanner.getUnsettledBlocks().locateBlock(block.getLocation()),
                         Relocations.isRegistered(view, block.getLocation()),
                         family == Family.JOURNALS
                                 ? Keys.decodeName(key.toByteArray(), 0) + " (staged)"
@@ -227,15 +250,18 @@ final class ReferenceCheck {
                     key, "is not registered for the referenced block at offset " + location.getOffset()));
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> read = verifyBlocks(List.of(reference)).thenRun(() -> report.blockCount++);
-        return confirmDamage(read, view -> Relocations.isRegistered(view, location), damage -> {
-            report.addDamage(damage);
-            if (damage instanceof MissingObjectException) {
-                report.missingBlockCount++;
-            } else {
-                report.corruptBlockCount++;
-            }
-        });
+        CompletableFuture<Void> read = verifyBlock(reference).thenRun(() -> report.blockCount++);
+        return confirmDamage(
+                read,
+                view -> Relocations.isRegistered(view, location) || scanner.isOpenPack(location.getObject()),
+                damage -> {
+                    report.addDamage(damage);
+                    if (damage instanceof MissingObjectException) {
+                        report.missingBlockCount++;
+                    } else {
+                        report.corruptBlockCount++;
+                    }
+                });
     }
 
     /** The checksum of the stored bytes has matched, so the object is not at fault. */
@@ -274,6 +300,9 @@ final class ReferenceCheck {
     private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {
         String name = Keys.decodeName(entry.key().toByteArray(), 0);
         unreferencedBlockCount += BlockRegistry.countBlocks(entry.value());
+        if (isUnsettled(name)) {
+            return CompletableFuture.completedFuture(null);
+        }
         CompletableFuture<Footer> read = SlotCopies.readAnyCopy(
                 scanner.getKey(name),
                 key -> store.readFooter(key, FOOTER_SUFFIX_BYTES, Priority.BACKGROUND)

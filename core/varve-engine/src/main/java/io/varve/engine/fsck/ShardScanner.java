@@ -3,6 +3,7 @@ package io.varve.engine.fsck;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.Index;
@@ -13,9 +14,11 @@ import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
+import io.varve.engine.log.UnsettledBlocks;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,22 +42,27 @@ final class ShardScanner {
     record Entry(ByteString key, ByteString value) {}
 
     private final StoreClient store;
+    private final int shard;
     private final String prefix;
     private final LogReplica replica;
     private @Nullable Index snapshot;
     private Set<String> snapshotFiles = new HashSet<>();
+    private @Nullable UnsettledBlocks unsettledBlocks;
     private int snapshotCount;
 
-    ShardScanner(ShardLog log, IndexCache cache) {
+    ShardScanner(ShardLog log, Streams streams, IndexCache cache) {
         this.store = log.store();
+        this.shard = log.shard();
         this.prefix = ShardLayout.getShardPrefix(log.shard());
-        this.replica = new LogReplica(log, cache);
+        this.replica = new LogReplica(log, streams, cache);
     }
 
     /** Makes the latest durable state the one that scans read. */
     CompletableFuture<Void> openSnapshot() {
         return replica.catchUp().thenRun(() -> {
             snapshot = replica.takeIndex();
+            unsettledBlocks = replica.getUnsettledBlocks().copy();
+            snapshot.applyBatch(BlockRegistry.registerOpenPack(unsettledBlocks));
             snapshotFiles = IndexWriter.getFiles(getRoot().manifest());
             snapshotCount++;
         });
@@ -99,6 +107,18 @@ final class ShardScanner {
         return replica.readLatest(reader);
     }
 
+    /** Returns the blocks of the snapshot that may be only in their segments. */
+    UnsettledBlocks getUnsettledBlocks() {
+        return requireNonNull(unsettledBlocks);
+    }
+
+    /** Returns whether the latest state has blocks in the pack {@code name}, but has not registered it yet. */
+    boolean isOpenPack(String name) {
+        return replica.getUnsettledBlocks().listPacks().stream()
+                .anyMatch(pack -> !pack.isClosed()
+                        && ShardLayout.getPackName(pack.position()).equals(name));
+    }
+
     Root getRoot() {
         return replica.getRoot();
     }
@@ -108,7 +128,7 @@ final class ShardScanner {
     }
 
     String getKey(String name) {
-        return prefix + name;
+        return ShardLayout.getObjectKey(shard, name);
     }
 
     String getName(String key) {

@@ -13,6 +13,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The settings that are fixed when a store is initialized. */
 public record ClusterIdentity(ObjectFormat format, int shardCount) {
@@ -34,6 +36,11 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
     public static CompletableFuture<Optional<ClusterIdentity>> read(ObjectStore store, Environment environment) {
         return new StoreClient(store, new ObjectFormat(0), environment)
                 .readObject(KEY, ByteRange.all(), Priority.BACKGROUND, ClusterIdentity::decodeIdentity);
+    }
+
+    static CompletableFuture<ClusterIdentity> readExisting(StoreClient store) {
+        return store.readObject(KEY, ByteRange.all(), Priority.BACKGROUND, ClusterIdentity::decodeIdentity)
+                .thenApply(identity -> identity.orElseThrow(() -> new MissingObjectException(KEY)));
     }
 
     /** Reads the identity, after initializing the store if needed. Any number of processes may do so at once. */
@@ -50,22 +57,24 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
                                 .thenCompose(isUsed -> isUsed
                                         ? CompletableFuture.completedFuture(null)
                                         : initializeStore(store, environment, shardCountIfNew))
-                                .thenCompose(ignored -> read(store, environment))
-                                .thenApply(created -> created.orElseThrow(() -> new MissingObjectException(KEY)))));
+                                .thenCompose(ignored ->
+                                        readExisting(new StoreClient(store, new ObjectFormat(0), environment)))));
     }
 
     /** Returns whether a leader has written to the store, in which case a missing identity or root is a loss. */
     private static CompletableFuture<Boolean> hasShardData(StoreClient client) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         Futures.propagateResult(
-                client.listPages("shards/", page -> {
-                            if (page.entries().stream()
-                                    .anyMatch(entry -> !entry.key().endsWith("/root"))) {
-                                result.complete(true);
-                                client.close();
-                            }
-                            return CompletableFuture.completedFuture(null);
-                        })
+                Futures.collectResults(Stream.of("shards/", StreamLayout.RECORD_PREFIX)
+                                .map(prefix -> client.listPages(prefix, page -> {
+                                    if (page.entries().stream()
+                                            .anyMatch(entry -> !entry.key().endsWith("/root"))) {
+                                        result.complete(true);
+                                        client.close();
+                                    }
+                                    return CompletableFuture.completedFuture(null);
+                                }))
+                                .toList())
                         .thenApply(ignored -> false),
                 result);
         return result;

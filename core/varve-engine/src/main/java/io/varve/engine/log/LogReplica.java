@@ -1,117 +1,117 @@
 package io.varve.engine.log;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.stream.SharedBarrier;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A prefix of a shard's chain: a root and the entries after its checkpoint. Confined to the shard's event loop. */
+/** A prefix of a shard's log, and the state that it produces. Confined to the shard's event loop. */
 public final class LogReplica {
-    private static final int MAX_EARLY_SEGMENTS = 256;
     private static final long STREAMING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A failover gives many standbys a gap at once. Reading them all then would delay the new leaders' writes. */
     private static final long GAP_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Bounds the listings of a reader that catches up for every request. */
-    private static final long HOLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int SECTIONS_PER_UPDATE = 16;
+
+    final LogTail tail = new LogTail();
+    final LogWalker walker;
+
+    /** The running takeovers, including abandoned ones. */
+    int takeoverCount;
 
     private final ShardLog log;
     private final IndexCache indexCache;
     private final SharedBarrier catchUpBarrier;
-    private final List<LogEntry> entries = new ArrayList<>();
-
-    /** Replicated segments that do not connect to {@link #entries} yet, by sequence. */
-    private final NavigableMap<Long, LogEntry.Segment> earlySegments = new TreeMap<>();
-
-    private @Nullable Root root;
 
     // Records are applied only on demand, so a standby spends no CPU time on those that a checkpoint covers first.
     private @Nullable Index index;
-    private int appliedEntryCount;
-    private CompletableFuture<Void> firstRootRead = CompletableFuture.completedFuture(null);
-    private boolean hasReadTail;
-    private boolean isHoleCheckRecent;
+    private Root indexRoot = Root.INITIAL;
+    private int appliedSectionCount;
     private boolean isGapRepairScheduled;
     private long takenIndexCount;
-    private OptionalLong lastSegmentNanos = OptionalLong.empty();
+    private OptionalLong lastUpdateNanos = OptionalLong.empty();
 
-    public LogReplica(ShardLog log, IndexCache indexCache) {
+    public LogReplica(ShardLog log, Streams streams, IndexCache indexCache) {
         this.log = log;
         this.indexCache = indexCache;
-        this.catchUpBarrier = SharedBarrier.newSerialBarrier(log.store(), this::readChain);
+        this.walker = new LogWalker(log, streams, tail);
+        this.catchUpBarrier = SharedBarrier.newSerialBarrier(log.store(), () -> walker.walkToEnd(isStreaming()));
     }
 
-    /** Reads the store until the replica holds every segment that is durable now. */
+    /** Reads the store until the replica holds every section that is durable now. */
     public CompletableFuture<Void> catchUp() {
         return catchUpBarrier.awaitCheck();
     }
 
     public Root getRoot() {
-        return requireNonNull(root, "root");
+        return tail.getRoot();
     }
 
-    /** Returns the first position that the replica does not hold. */
-    public LogPosition getEnd() {
-        return new Walk(getRoot().checkpoint(), entries).getEnd();
+    /** Returns the log position up to which the replica holds every decision. */
+    public long getEndPosition() {
+        return tail.getEndPosition();
     }
 
-    /** Returns the seals after the checkpoint. */
-    public List<LogEntry.Seal> getSeals() {
-        return entries.stream()
-                .filter(LogEntry.Seal.class::isInstance)
-                .map(LogEntry.Seal.class::cast)
-                .toList();
+    /** Returns the seals after the checkpoint, if that is still in the log of format version 1. */
+    public List<LegacyWalk.Seal> getLegacySeals() {
+        return walker.getLegacySeals();
     }
 
-    /** Returns the state at {@link #getEnd}. */
+    /** Returns a view of the inline blocks after the checkpoint, which is valid until the replica changes. */
+    public UnsettledBlocks getUnsettledBlocks() {
+        return new UnsettledBlocks(getRoot(), tail.getSections());
+    }
+
+    /** Returns the state at {@link #getEndPosition}. */
     public Index getIndex() {
-        if (index == null) {
-            index = new Index(
-                    log.store(),
-                    indexCache,
-                    ShardLayout.getShardPrefix(log.shard()),
-                    getRoot().manifest());
-            appliedEntryCount = 0;
+        Root root = getRoot();
+        if (index == null
+                || root.getCheckpoint() != indexRoot.getCheckpoint()
+                || !root.manifest().equals(indexRoot.manifest())) {
+            index = new Index(log.store(), indexCache, ShardLayout.getShardPrefix(log.shard()), root.manifest());
+            appliedSectionCount = 0;
         }
+        indexRoot = root;
         Index current = index;
-        for (; appliedEntryCount < entries.size(); appliedEntryCount++) {
-            if (entries.get(appliedEntryCount) instanceof LogEntry.Segment segment) {
-                try {
-                    current.applyRecords(segment.records());
-                } catch (IllegalArgumentException e) {
-                    index = null;
-                    throw new CorruptObjectException(
-                            log.getSlotKey(segment.position()), "has malformed records: " + e.getMessage());
-                }
+        for (; appliedSectionCount < tail.getSections().size(); appliedSectionCount++) {
+            LogSection section = tail.getSections().get(appliedSectionCount);
+            try {
+                current.applyRecords(section.getRecords());
+            } catch (IllegalArgumentException e) {
+                index = null;
+                throw new CorruptObjectException(
+                        section.getEpoch() == 0
+                                ? ShardLayout.getShardPrefix(log.shard()) + "log/"
+                                : root.getSegmentKey(section),
+                        "has malformed records: " + e.getMessage());
             }
         }
         return current;
     }
 
-    /** Reads a state that includes every segment that is durable now. */
+    /** Reads a state that includes every section that is durable now. */
     public <T> CompletableFuture<T> readLatest(Function<IndexView, T> reader) {
         long initialTakenCount = takenIndexCount;
-        return awaitFirstRoot().thenCompose(ignored -> {
+        return walker.awaitFirstRoot().thenCompose(ignored -> {
             // This result may be outdated and is discarded. The read loads index pages while the log is walked.
             CompletableFuture.runAsync(
                     () -> getIndex().read(reader), log.store().getEventLoop());
@@ -121,7 +121,7 @@ public final class LogReplica {
         });
     }
 
-    /** Reads the state at {@link #getEnd}, or a later state if a checkpoint has replaced an index file. */
+    /** Reads the state at {@link #getEndPosition}, or a later state if a checkpoint has replaced an index file. */
     public <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
         long revision = getRoot().revision();
         long initialTakenCount = takenIndexCount;
@@ -138,7 +138,7 @@ public final class LogReplica {
                         : CompletableFuture.failedFuture(error));
     }
 
-    /** Returns the state at {@link #getEnd} for a leader to modify. Reads in progress fail. */
+    /** Returns the state at {@link #getEndPosition} for a leader to modify. Reads in progress fail. */
     public Index takeIndex() {
         takenIndexCount++;
         Index taken = getIndex();
@@ -158,34 +158,28 @@ public final class LogReplica {
         return Iterators.concat(
                 Iterators.singletonIterator(log.encodeUpdate(getRoot())),
                 Iterators.transform(
-                        List.copyOf(entries).iterator(),
-                        entry -> entry instanceof LogEntry.Seal seal
-                                ? ShardLog.encodeUpdate(seal)
-                                : ShardLog.encodeUpdate((LogEntry.Segment) entry)));
+                        Lists.partition(List.copyOf(tail.getSections()), SECTIONS_PER_UPDATE)
+                                .iterator(),
+                        LogReplica::encodeUpdate));
     }
 
-    /** Applies an update from {@link ShardLog#encodeUpdate}, and reads the store if earlier updates were lost. */
+    /** Returns the update that tells a standby about durable {@code sections}. */
+    public static ByteString encodeUpdate(List<LogSection> sections) {
+        return ReplicationUpdate.newBuilder().addAllSections(sections).build().toByteString();
+    }
+
+    /** Applies an update from the leader, and reads the store if earlier updates were lost. */
     public void applyUpdate(ReplicationUpdate update) {
         if (update.hasRoot()) {
             ByteString object = update.getRoot().getObject();
             adoptRoot(log.decodeRoot(new StoredObject(
                     ByteBuffer.wrap(object.toByteArray()), update.getRoot().getToken(), object.size())));
-            return;
         }
-        if (update.hasSeal()) {
-            if (root != null) {
-                appendIfNext(new LogEntry.Seal(
-                        LogPosition.fromMessage(update.getSeal().getPosition()),
-                        EpochId.fromMessage(update.getSeal().getNextEpoch())));
-                connectEarlySegments();
-            }
-            return;
+        if (update.getSectionsCount() > 0) {
+            lastUpdateNanos = OptionalLong.of(log.store().getEnvironment().nanoTime());
+            update.getSectionsList().forEach(tail::addSection);
         }
-        lastSegmentNanos = OptionalLong.of(log.store().getEnvironment().nanoTime());
-        LogPosition position = LogPosition.fromMessage(update.getSegment().getPosition());
-        appendSegment(LogEntry.Segment.decodeFooter(
-                position, log.getSlotKey(position), update.getSegment().getFooter()));
-        if (!earlySegments.isEmpty() && !isGapRepairScheduled) {
+        if (tail.hasGap() && !isGapRepairScheduled) {
             isGapRepairScheduled = true;
             long delayNanos = log.store()
                     .getEnvironment()
@@ -197,125 +191,37 @@ public final class LogReplica {
 
     private void repairGap() {
         isGapRepairScheduled = false;
-        if (!earlySegments.isEmpty() && catchUpBarrier.isIdle()) {
+        if (tail.hasGap() && catchUpBarrier.isIdle()) {
             catchUp();
         }
     }
 
-    /** Adds a durable segment. */
-    public void appendSegment(LogEntry.Segment segment) {
-        earlySegments.put(segment.position().sequence(), segment);
-        if (earlySegments.size() > MAX_EARLY_SEGMENTS) {
-            earlySegments.pollFirstEntry();
-        }
-        connectEarlySegments();
+    /** Adds a durable section. */
+    public void appendSection(LogSection section) {
+        tail.addSection(section);
     }
 
-    /** Moves to the checkpoint of {@code newRoot}, unless the replica knows a later revision. */
-    public void adoptRoot(Root newRoot) {
-        if (root != null && root.revision() >= newRoot.revision()) {
-            return;
-        }
-        boolean hasTrimmed = entries.removeIf(entry -> entry.position().isBefore(newRoot.checkpoint()));
-        if (hasTrimmed || root == null || !root.manifest().equals(newRoot.manifest())) {
-            index = null;
-        }
-        root = newRoot;
-        connectEarlySegments();
+    /** Moves to the checkpoint of {@code root}, unless the replica knows a later revision. */
+    public void adoptRoot(Root root) {
+        tail.adoptRoot(root);
     }
 
-    /** Frees the entries after the checkpoint, unless a catch-up depends on them. Returns whether it did. */
+    /** Frees the sections after the checkpoint, unless a catch-up or a takeover depends on them. Returns whether it did. */
     public boolean tryDiscardTail() {
-        if (!catchUpBarrier.isIdle()) {
+        if (!catchUpBarrier.isIdle() || takeoverCount > 0) {
             return false;
         }
-        entries.clear();
-        earlySegments.clear();
-        hasReadTail = false;
+        tail.clear();
         index = null;
-        lastSegmentNanos = OptionalLong.empty();
+        lastUpdateNanos = OptionalLong.empty();
         return true;
     }
 
-    /** Returns whether a leader has recently sent segments, and none is missing. */
+    /** Returns whether a leader has recently sent sections, and none is missing. */
     public boolean isStreaming() {
-        return root != null
-                && earlySegments.isEmpty()
-                && lastSegmentNanos.isPresent()
-                && log.store().getEnvironment().nanoTime() - lastSegmentNanos.getAsLong() < STREAMING_TIMEOUT_NANOS;
-    }
-
-    /** Adopts a root that was current after {@code walk}, and the walk if it is valid. Returns whether it is. */
-    boolean acceptWalk(Walk walk, Root rootAfterWalk) {
-        adoptRoot(rootAfterWalk);
-        hasReadTail = walk.isValid(rootAfterWalk);
-        if (!hasReadTail) {
-            return false;
-        }
-        walk.entries().forEach(this::appendIfNext);
-        connectEarlySegments();
-        return true;
-    }
-
-    private CompletableFuture<Void> awaitFirstRoot() {
-        if (root != null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        if (firstRootRead.isDone()) {
-            firstRootRead = log.readRoot().thenAccept(this::adoptRoot);
-        }
-        return firstRootRead;
-    }
-
-    private CompletableFuture<Void> readChain() {
-        return awaitFirstRoot().thenCompose(ignored -> readChain(null));
-    }
-
-    /** {@code writtenSlot} is a slot that was known to be written before this call. */
-    private CompletableFuture<Void> readChain(@Nullable LogPosition writtenSlot) {
-        return LogWalker.walkToGap(log, getEnd(), hasReadTail).thenCompose(walk -> {
-            LogPosition gap = walk.getEnd();
-            CompletableFuture<Boolean> isDeclaredDurable = isStreaming() || isHoleCheckRecent
-                    ? CompletableFuture.completedFuture(false)
-                    : HoleCheck.isDeclaredDurable(log, gap);
-            return log.readRoot().thenCompose(rootAfterWalk -> {
-                if (!acceptWalk(walk, rootAfterWalk)) {
-                    return readChain(null);
-                }
-                if (gap.equals(writtenSlot)) {
-                    throw new MissingObjectException(log.getSlotKey(gap));
-                }
-                // The slot may have been written after the walk read it, so only another walk can prove a loss.
-                return isDeclaredDurable.thenCompose(isDurable -> isDurable
-                                || rootAfterWalk.epoch().number() > gap.epoch().number()
-                        ? readChain(gap)
-                        : recordHoleCheck());
-            });
-        });
-    }
-
-    private CompletableFuture<Void> recordHoleCheck() {
-        if (!isHoleCheckRecent) {
-            isHoleCheckRecent = true;
-            log.store().getEventLoop().schedule(HOLE_CHECK_INTERVAL_NANOS, () -> isHoleCheckRecent = false);
-        }
-        return CompletableFuture.completedFuture(null);
-    }
-
-    private void connectEarlySegments() {
-        while (root != null && !earlySegments.isEmpty()) {
-            LogEntry.Segment segment = earlySegments.firstEntry().getValue();
-            if (getEnd().isBefore(segment.position())) {
-                return;
-            }
-            earlySegments.pollFirstEntry();
-            appendIfNext(segment);
-        }
-    }
-
-    private void appendIfNext(LogEntry entry) {
-        if (entry.position().equals(getEnd())) {
-            entries.add(entry);
-        }
+        return tail.hasRoot()
+                && !tail.hasGap()
+                && lastUpdateNanos.isPresent()
+                && log.store().getEnvironment().nanoTime() - lastUpdateNanos.getAsLong() < STREAMING_TIMEOUT_NANOS;
     }
 }

@@ -1,145 +1,183 @@
 package io.varve.engine.log;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
+import static java.util.Objects.requireNonNull;
+
+import io.varve.engine.format.LegacyPosition;
+import io.varve.engine.format.LogExtent;
+import io.varve.engine.format.LogSection;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.stream.StreamLayout;
+import io.varve.engine.stream.StreamReader;
+import io.varve.engine.stream.Streams;
+import io.varve.protocol.runtime.Futures;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Reads the chain up to its first gap. One round of sparse probes bounds the tail, and the next reads the slots between
- * them. An empty probe is a gap like any other, so the walk ends even while a leader keeps writing.
- */
+/** Extends a {@link LogTail} from the store (S4). Confined to the shard's event loop. */
 final class LogWalker {
-    /** For a reader that is probably up to date. */
-    private static final int[] SHORT_PROBE_OFFSETS = {0, 1};
-
-    private static final int[] LONG_PROBE_OFFSETS = {
-        0, 1, 2, 3, 4, 5, 6, 7, 16, 32, 64, 128, 192, 256, 320, 384, 448, 512
-    };
-
-    private static final int MAX_READ_AHEAD = 256;
-
-    /** Starting again from a checkpoint that is further ahead costs less than reading the segments before it. */
-    private static final int MAX_CHECKPOINT_DISTANCE = 128;
-
     private final ShardLog log;
-    private final Walk walk;
-    private final CompletableFuture<Walk> result = new CompletableFuture<>();
+    private final Streams streams;
+    private final LogTail tail;
+    private CompletableFuture<Void> firstRootRead = CompletableFuture.completedFuture(null);
 
-    private LogWalker(ShardLog log, LogPosition start) {
+    /** The seals of the log of format version 1. Null until that log has been read to its final end. */
+    private @Nullable List<LegacyWalk.Seal> legacySeals;
+
+    LogWalker(ShardLog log, Streams streams, LogTail tail) {
         this.log = log;
-        this.walk = new Walk(start, new ArrayList<>());
+        this.streams = streams;
+        this.tail = tail;
     }
 
-    /**
-     * Reads from {@code start} to the first empty slot. Segments with blocks are never trimmed, so an old start could
-     * mean reading all history. The walk therefore also ends if the checkpoint is far ahead of it, and is then invalid (R6).
-     */
-    static CompletableFuture<Walk> walkToGap(ShardLog log, LogPosition start, boolean expectsShortTail) {
-        LogWalker walker = new LogWalker(log, start);
-        if (expectsShortTail) {
-            walker.new Span(SHORT_PROBE_OFFSETS).sendProbes();
-        } else {
-            walker.startLongSpan();
+    CompletableFuture<Void> awaitFirstRoot() {
+        if (!tail.hasRoot() && firstRootRead.isDone()) {
+            firstRootRead = refreshRoot();
         }
-        return walker.result;
+        return tail.hasRoot() ? CompletableFuture.completedFuture(null) : firstRootRead;
     }
 
-    private void startLongSpan() {
-        Span span = new Span(LONG_PROBE_OFFSETS);
-        span.sendProbes();
-        handleReply(log.readCheckpointPosition(), span::handleCheckpoint);
+    CompletableFuture<Void> refreshRoot() {
+        return log.readRoot().thenAccept(tail::adoptRoot);
     }
 
-    private <T> void handleReply(CompletableFuture<T> reply, Consumer<T> handler) {
-        reply.thenAccept(handler).exceptionally(error -> {
-            result.completeExceptionally(error);
-            return null;
+    /** Reads every section that is durable now. {@code isStreaming} tells whether the leader keeps the tail current. */
+    CompletableFuture<Void> walkToEnd(boolean isStreaming) {
+        return awaitFirstRoot().thenCompose(ignored -> {
+            Root root = tail.getRoot();
+            // A root that still names the epoch after this call began proves that no successor had written by then.
+            CompletableFuture<Void> rootRead = refreshRoot();
+            return readClosedExtents(root)
+                    .thenCompose(closed -> readOpenExtent(root, isStreaming))
+                    .thenCompose(walked -> rootRead)
+                    .thenApply(read -> tail.getRoot().epoch().equals(root.epoch()))
+                    .exceptionallyCompose(error -> checkOutdated(root, error))
+                    .thenCompose(isValid -> isValid ? CompletableFuture.completedFuture(null) : walkToEnd(false));
         });
     }
 
-    /** The slots from the end of the walk to the last probe. */
-    private final class Span {
-        private final LogPosition first = walk.getEnd();
-        private final int[] probeOffsets;
-        private final Map<Integer, CompletableFuture<Optional<LogEntry>>> readsByOffset = new HashMap<>();
-        private int consumedCount;
-
-        /** The slots below this offset are worth reading, because the probe before them found an entry. */
-        private int readLimit;
-
-        private int lastEntryOffset;
-        private boolean isCheckpointNear;
-        private boolean hasEnded;
-
-        Span(int[] probeOffsets) {
-            this.probeOffsets = probeOffsets;
+    /** Returns false if a later checkpoint may explain {@code error}, and fails with it otherwise. */
+    private CompletableFuture<Boolean> checkOutdated(Root root, Throwable error) {
+        if (!(Futures.unwrapCause(error) instanceof CorruptObjectException)) {
+            return CompletableFuture.failedFuture(error);
         }
+        return refreshRoot()
+                .thenCompose(ignored -> tail.getRoot().getCheckpoint() > root.getCheckpoint()
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(error));
+    }
 
-        void sendProbes() {
-            for (int index = 0; index < probeOffsets.length; index++) {
-                int nextOffset = probeOffsets[Math.min(index + 1, probeOffsets.length - 1)];
-                int offset = probeOffsets[index];
-                readSlot(offset).thenAccept(entry -> {
-                    if (entry.isPresent()) {
-                        lastEntryOffset = Math.max(lastEntryOffset, offset);
-                        readLimit = Math.max(readLimit, nextOffset);
-                        readAhead();
+    /** Reads the log up to the open extent of {@code root}. */
+    CompletableFuture<Void> readClosedExtents(Root root) {
+        CompletableFuture<Void> result = readLegacyLog();
+        for (int index = 0; index + 1 < root.extents().size(); index++) {
+            LogExtent extent = root.extents().get(index);
+            long endPosition = root.extents().get(index + 1).getFirstPosition();
+            result = result.thenCompose(ignored -> tail.getEndPosition() >= endPosition
+                    ? CompletableFuture.completedFuture(null)
+                    : readExtent(extent, extent.getEndSlot()).thenRun(() -> checkReached(extent, endPosition)));
+        }
+        return result;
+    }
+
+    private CompletableFuture<Void> readOpenExtent(Root root, boolean isStreaming) {
+        LogExtent extent = root.findOpenExtent();
+        if (extent == null || tail.findRelease() != null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long nextSlot = tail.getNextSlot(extent);
+        return callReader(extent, reader -> reader.findTail(nextSlot, isStreaming))
+                .thenCompose(tailSlot -> readExtent(extent, tailSlot));
+    }
+
+    /** Reads the sections that have just followed a current tail, without proof that they are all. */
+    CompletableFuture<Void> readRecentSections() {
+        Root root = tail.getRoot();
+        LogExtent extent = root.findOpenExtent();
+        if (extent == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long nextSlot = tail.getNextSlot(extent);
+        return readClosedExtents(root)
+                .thenCompose(ignored -> callReader(extent, reader -> reader.estimateTail(nextSlot)))
+                .thenCompose(tailSlot -> readExtent(extent, tailSlot));
+    }
+
+    /** Reads the missing sections of {@code extent} before the durable {@code endSlot}. The tail holds all earlier extents. */
+    CompletableFuture<Void> readExtent(LogExtent extent, long endSlot) {
+        long nextSlot = tail.getNextSlot(extent);
+        return callReader(extent, reader -> reader.readSections(log.shard(), extent.getEpoch(), nextSlot, endSlot))
+                // S4: only a root that is read after the trim position covers the skipped slots.
+                .thenCompose(result -> (result.isPartial()
+                                ? refreshRoot()
+                                : CompletableFuture.<Void>completedFuture(null))
+                        .thenRun(() -> {
+                            for (LogSection section : result.sections()) {
+                                checkReached(extent, section.getFirstPosition());
+                                tail.addSection(section);
+                            }
+                            tail.recordProgress(extent.getEpoch(), endSlot);
+                        }));
+    }
+
+    private void checkReached(LogExtent extent, long position) {
+        if (tail.getEndPosition() < position) {
+            throw new CorruptObjectException(
+                    StreamLayout.getRecordKey(extent.getStreamId()),
+                    "belongs to a stream that lacks the log positions " + tail.getEndPosition() + " to " + position
+                            + " of shard " + log.shard());
+        }
+    }
+
+    <T> CompletableFuture<T> callReader(LogExtent extent, Function<StreamReader, CompletableFuture<T>> call) {
+        return streams.callReader(extent.getStreamId(), log.store().getEventLoop(), call);
+    }
+
+    /** Returns the seals after the checkpoint, if that is still in the log of format version 1. */
+    List<LegacyWalk.Seal> getLegacySeals() {
+        return tail.getRoot().legacyCheckpoint() == null ? List.of() : requireNonNull(legacySeals, "legacySeals");
+    }
+
+    private CompletableFuture<Void> readLegacyLog() {
+        Root root = tail.getRoot();
+        LegacyPosition start = root.legacyCheckpoint();
+        long closedPosition =
+                root.extents().isEmpty() ? 0 : root.extents().get(0).getFirstPosition();
+        if (start == null || (legacySeals != null && tail.getEndPosition() >= closedPosition)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        LegacyWalk walk = new LegacyWalk(log, start);
+        return walk.walkToGap()
+                .thenCompose(ignored -> acceptLegacyWalk(start, walk))
+                .thenCompose(isValid -> {
+                    if (!isValid) {
+                        return readLegacyLog();
                     }
+                    if (walk.getEnd().getEpoch().getNumber()
+                                    < (root.extents().isEmpty()
+                                            ? root.epoch().number()
+                                            : start.getEpoch().getNumber() + 1)
+                            || walk.getEnd().getSequence() < closedPosition) {
+                        throw new MissingObjectException(walk.getEndKey());
+                    }
+                    if (!root.extents().isEmpty()) {
+                        legacySeals = walk.getSeals();
+                    }
+                    return CompletableFuture.completedFuture(null);
                 });
-            }
-            awaitNextEntry();
-        }
+    }
 
-        void handleCheckpoint(LogPosition checkpoint) {
-            if (checkpoint.sequence() - walk.getEnd().sequence() > MAX_CHECKPOINT_DISTANCE) {
-                result.complete(walk);
+    /** Adds the sections of {@code walk}, unless a checkpoint has passed its {@code start} (R6). Returns whether it did. */
+    CompletableFuture<Boolean> acceptLegacyWalk(LegacyPosition start, LegacyWalk walk) {
+        return refreshRoot().thenApply(ignored -> {
+            boolean isValid = Objects.equals(start, tail.getRoot().legacyCheckpoint());
+            if (isValid) {
+                walk.getSections().forEach(tail::addSection);
             }
-            isCheckpointNear = true;
-            readAhead();
-        }
-
-        private void readAhead() {
-            if (isCheckpointNear && !hasEnded && !result.isDone()) {
-                IntStream.range(consumedCount, Math.min(readLimit, consumedCount + MAX_READ_AHEAD))
-                        .forEach(this::readSlot);
-            }
-        }
-
-        private CompletableFuture<Optional<LogEntry>> readSlot(int offset) {
-            return readsByOffset.computeIfAbsent(
-                    offset,
-                    ignored -> offset < lastEntryOffset
-                            ? log.readExpectedSegment(first.advanceBy(offset))
-                            : log.readEntry(first.advanceBy(offset)));
-        }
-
-        private void awaitNextEntry() {
-            // The event loop keeps hundreds of completed reads from becoming as many nested calls.
-            handleReply(
-                    readSlot(consumedCount)
-                            .thenApplyAsync(entry -> entry, log.store().getEventLoop()),
-                    this::consumeEntry);
-        }
-
-        private void consumeEntry(Optional<LogEntry> entry) {
-            if (entry.isEmpty() || result.isDone()) {
-                result.complete(walk);
-                return;
-            }
-            walk.entries().add(entry.get());
-            consumedCount++;
-            hasEnded = consumedCount > probeOffsets[probeOffsets.length - 1]
-                    || !walk.getEnd().equals(first.advanceBy(consumedCount));
-            if (hasEnded) {
-                startLongSpan();
-            } else {
-                readAhead();
-                awaitNextEntry();
-            }
-        }
+            return isValid;
+        });
     }
 }

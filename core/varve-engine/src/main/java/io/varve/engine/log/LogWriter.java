@@ -1,225 +1,173 @@
 package io.varve.engine.log;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.varve.engine.flow.WriteWindow;
-import io.varve.engine.store.Priority;
-import io.varve.protocol.runtime.Cancellable;
-import io.varve.protocol.runtime.Environment;
-import io.varve.protocol.runtime.Futures;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
+import io.varve.engine.format.LogSection;
+import io.varve.engine.stream.StreamChannel;
+import io.varve.engine.stream.StreamWriter;
+import io.varve.protocol.runtime.EventLoop;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Groups a leader's records into segments, pipelines their writes and reports durability in slot order (R3). */
+/** Appends one epoch's decisions to its node's stream, and tells when they are durable (R3). Confined to the shard's event loop. */
 public final class LogWriter {
     /** Receives the writer's events on the shard's event loop. */
     public interface Listener {
-        /** Returns the last records of the segment at {@code position}, which holds {@code blocks}. */
-        ByteString finishSegment(LogPosition position, List<ByteString> blocks);
+        /** Is also called after {@link #close}, because the stream still writes the epoch's last sections. */
+        void onDurable(LogSection section);
 
-        void onDurable(LogEntry.Segment segment);
-
-        /** A segment can never become durable, usually because another writer has its slot. */
+        /** No further decision can become durable, usually because a candidate has sealed the stream. */
         void onWriteFailed(String reason);
     }
 
-    /** For this long after most store requests have failed, only a full segment joins one that is in flight. */
-    private static final long SERIAL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final long MIN_WINDOW_BYTES = 1 << 20;
-
-    private final WriteWindow window;
-    private final SegmentPacer pacer;
-    private final ShardLog log;
-    private final Environment environment;
+    private final StreamWriter stream;
+    private final StreamChannel channel;
+    private final EventLoop eventLoop;
     private final Listener listener;
-    private final Deque<PendingSegment> inFlight = new ArrayDeque<>();
-    private PendingSegment open;
-    private @Nullable Cancellable cutTimer;
+    private final NavigableMap<Long, CompletableFuture<Void>> waitersByPosition = new TreeMap<>();
+    private long appendedPosition;
+    private volatile long durablePosition;
+    private boolean isReleased;
     private @Nullable LeadershipLostException closeCause;
 
-    public LogWriter(ShardLog log, LogPosition start, WritePolicy policy, Listener listener) {
-        this.log = log;
-        this.environment = log.store().getEnvironment();
-        this.pacer = new SegmentPacer(
-                policy, log.store().getHedgePolicy(), log.store().getCpuMonitor(), environment.nanoTime());
-        this.window = new WriteWindow(MIN_WINDOW_BYTES, environment);
+    /** Continues the log of {@code shard} from {@code position}, in the epoch with the number {@code epoch}. */
+    public LogWriter(
+            StreamWriter stream, int shard, long epoch, long position, EventLoop eventLoop, Listener listener) {
+        this.stream = stream;
+        this.eventLoop = eventLoop;
         this.listener = listener;
-        this.open = new PendingSegment(start);
+        this.appendedPosition = position;
+        this.durablePosition = position;
+        this.channel = stream.openChannel(shard, epoch, position, new ChannelListener());
     }
 
-    /** Returns the position of the segment that the next {@link #append} joins. */
-    public LogPosition getOpenPosition() {
-        return open.position;
+    /** Returns the number of durable decisions in all epochs. Any thread may call this. */
+    public long getDurablePosition() {
+        return durablePosition;
     }
 
-    /** Returns the object name of the open segment. */
-    public String getOpenName() {
-        return open.name;
-    }
-
-    /** Returns the offset in the open segment of the next inline block. */
-    public long getOpenBlockOffset() {
-        return open.blockBytes;
-    }
-
-    /** Returns the number of durable segments in all epochs. */
-    public long getDurableSequence() {
-        return (inFlight.isEmpty() ? open : inFlight.element()).position.sequence();
-    }
-
-    /** Returns the sequence at which every record appended so far is durable. */
-    public long getAppendedSequence() {
-        return open.position.sequence() + (open.records.isEmpty() ? 0 : 1);
+    /** Returns the position at which every decision so far is durable. */
+    public long getAppendedPosition() {
+        return appendedPosition;
     }
 
     public WriteWindow getWindow() {
-        return window;
+        return stream.getWindow();
     }
 
-    /** Returns when the oldest unconfirmed write started. */
+    public boolean isLinkSaturated() {
+        return stream.isLinkSaturated();
+    }
+
+    /** Returns when the stream's oldest unconfirmed write started. Any thread may call this. */
     public OptionalLong getOldestWriteNanos() {
-        return inFlight.isEmpty() ? OptionalLong.empty() : OptionalLong.of(inFlight.element().startNanos);
+        return stream.getOldestWriteNanos();
     }
 
-    /** Adds the records and inline blocks of one decision to the open segment. */
-    public void append(ByteString records, List<ByteString> blocks) {
-        open.records.add(records);
-        open.recordBytes += records.size();
-        for (ByteString block : blocks) {
-            open.blocks.add(block);
-            open.blockBytes += block.size();
+    public void appendDecision(ByteString records, StreamChannel.InlineBlocks blocks) {
+        channel.appendDecision(records, blocks);
+        appendedPosition++;
+    }
+
+    /** Appends the decision that registers the open pack. */
+    public void appendPackEnd(ByteString records) {
+        channel.appendPackEnd(records);
+        appendedPosition++;
+    }
+
+    /** Appends the release that ends the epoch (S3), unless that has been done. */
+    public void appendRelease() {
+        if (!isReleased) {
+            isReleased = true;
+            channel.appendRelease();
+            appendedPosition++;
         }
-        scheduleCut();
+    }
+
+    /** Prepares a checkpoint at the appended position, and returns the slot at which its extent starts. */
+    public long startCheckpoint() {
+        return channel.endSection();
+    }
+
+    /** Lets the stream trim the sections up to {@code position}, which a confirmed root covers (S5). */
+    public void recordCheckpoint(long position) {
+        channel.recordCheckpoint(position);
+    }
+
+    /** Returns the number of slots that the stream keeps for this epoch. */
+    public long countRetainedSlots() {
+        return channel.countRetainedSlots();
+    }
+
+    /** Returns a section without decisions, which tells a standby the slots that it need not read. */
+    public LogSection describeProgress() {
+        return channel.describeProgress();
+    }
+
+    /** Returns whether the epoch is certain to have had no successor when this was called, unless it was released (S6). */
+    public CompletableFuture<Boolean> confirmLeadership() {
+        return stream.confirmOpen().whenCompleteAsync((isOpen, error) -> {}, eventLoop);
     }
 
     /**
-     * Returns a future that completes when {@code sequence} segments are durable, or fails with {@link
-     * LeadershipLostException}. {@code sequence} is at most {@link #getAppendedSequence}.
+     * Returns a future that completes when the decisions so far, up to {@code position}, are durable, or fails with {@link
+     * LeadershipLostException}.
      */
-    public CompletableFuture<Void> awaitDurable(long sequence) {
-        if (sequence > open.position.sequence()) {
-            return open.durable;
+    public CompletableFuture<Void> awaitDurable(long position) {
+        long requiredPosition = Math.min(position, appendedPosition);
+        if (requiredPosition <= durablePosition) {
+            return CompletableFuture.completedFuture(null);
         }
-        for (PendingSegment segment : inFlight) {
-            if (segment.position.sequence() + 1 == sequence) {
-                return segment.durable;
-            }
-        }
-        return CompletableFuture.completedFuture(null);
+        return closeCause == null
+                ? waitersByPosition.computeIfAbsent(requiredPosition, ignored -> new CompletableFuture<>())
+                : CompletableFuture.failedFuture(closeCause);
     }
 
-    /** Starts the write of the open segment, unless it is empty. */
-    public void cutSegment() {
-        if (cutTimer != null) {
-            cutTimer.cancel();
-            cutTimer = null;
-        }
-        if (open.records.isEmpty() || closeCause != null) {
-            return;
-        }
-        PendingSegment pending = open;
-        open = new PendingSegment(pending.position.getNext(pacer.getKeyCount(environment.nanoTime())));
-        pending.startNanos = environment.nanoTime();
-        inFlight.add(pending);
-        window.addWrite(pending.getSize(), pending.durable);
-        // Composing routes a failure to encode the segment to the listener too: a gap would stall the log forever.
-        CompletableFuture.completedFuture(pending)
-                .thenCompose(this::writeSegment)
-                .exceptionally(error -> {
-                    listener.onWriteFailed(
-                            "writing slot " + pending.position.slot() + " failed: " + Futures.unwrapCause(error));
-                    return null;
-                });
-    }
-
-    private CompletableFuture<Void> writeSegment(PendingSegment pending) {
-        LogEntry.Segment segment = pending.toSegment(
-                listener.finishSegment(pending.position, pending.blocks)
-                        .concat(HoleCheck.encodeDurableSequence(getDurableSequence())),
-                open.position.keyCount());
-        Priority priority = pacer.recordCut(pending.records.size(), pending.getSize(), pending.startNanos);
-        // Each collection during the write would otherwise copy the decisions' buffers.
-        pending.records.clear();
-        return log.writeSegment(segment, pending.blocks, priority).thenAccept(isOwn -> {
-            if (isOwn) {
-                pacer.recordWrite(pending.getSize(), pending.startNanos, environment.nanoTime());
-                pending.confirmed = segment;
-                advanceDurablePosition();
-            } else {
-                listener.onWriteFailed("another writer has slot " + pending.position.slot());
-            }
-        });
-    }
-
-    /** Fails every wait for a segment that is not durable yet. */
+    /** Releases the epoch, and fails every wait for a decision that is not durable yet. */
     public void close(LeadershipLostException cause) {
         closeCause = cause;
-        inFlight.forEach(segment -> segment.durable.completeExceptionally(cause));
-        open.durable.completeExceptionally(cause);
-    }
-
-    private void advanceDurablePosition() {
-        while (closeCause == null && !inFlight.isEmpty() && inFlight.element().confirmed != null) {
-            PendingSegment pending = inFlight.remove();
-
-            listener.onDurable(requireNonNull(pending.confirmed));
-            pending.durable.complete(null);
-        }
-        if (inFlight.isEmpty()) {
-            cutSegment();
-        } else {
-            scheduleCut();
+        appendRelease();
+        while (!waitersByPosition.isEmpty()) {
+            waitersByPosition.pollFirstEntry().getValue().completeExceptionally(cause);
         }
     }
 
-    private void scheduleCut() {
-        if (open.records.isEmpty() || !pacer.mayCut(open.getSize(), inFlight.size())) {
-            return;
-        }
-        if (SegmentPacer.isFull(open.getSize())) {
-            cutSegment();
-        } else if (cutTimer == null
-                && (inFlight.isEmpty() || !log.store().getRetryBudget().wasExhaustedWithin(SERIAL_PERIOD_NANOS))) {
-            long delayNanos = pacer.getCutDelayNanos(inFlight.size(), environment.nanoTime());
-            cutTimer = log.store().getEventLoop().schedule(delayNanos, this::cutSegment);
+    private void advanceDurablePosition(LogSection section) {
+        durablePosition = section.getEndPosition();
+        listener.onDurable(section);
+        while (!waitersByPosition.isEmpty() && waitersByPosition.firstKey() <= durablePosition) {
+            waitersByPosition.pollFirstEntry().getValue().complete(null);
         }
     }
 
-    private static final class PendingSegment {
-        final LogPosition position;
-        final String name;
-        final List<ByteString> records = new ArrayList<>();
-        final List<ByteString> blocks = new ArrayList<>();
-        final CompletableFuture<Void> durable = new CompletableFuture<>();
-        int recordBytes;
-        long blockBytes;
-        long startNanos;
-        LogEntry.@Nullable Segment confirmed;
+    private final class ChannelListener implements StreamChannel.Listener {
+        private final Queue<LogSection> sections = new ConcurrentLinkedQueue<>();
+        private final AtomicInteger sectionCount = new AtomicInteger();
 
-        PendingSegment(LogPosition position) {
-            this.position = position;
-            this.name = ShardLayout.getSlotName(position);
+        /** A late event loop gets one task for all sections that became durable meanwhile. */
+        @Override
+        public void onDurable(LogSection section) {
+            sections.add(section);
+            if (sectionCount.getAndIncrement() == 0) {
+                eventLoop.execute(this::drainSections);
+            }
         }
 
-        long getSize() {
-            return recordBytes + blockBytes;
+        private void drainSections() {
+            for (int count = sectionCount.getAndSet(0); count > 0; count--) {
+                advanceDurablePosition(sections.remove());
+            }
         }
 
-        LogEntry.Segment toSegment(ByteString lastRecords, int nextKeyCount) {
-            ByteBuffer joined = ByteBuffer.allocate(recordBytes + lastRecords.size());
-            records.forEach(part -> part.copyTo(joined));
-            lastRecords.copyTo(joined);
-            return new LogEntry.Segment(position, UnsafeByteOperations.unsafeWrap(joined.array()), nextKeyCount);
+        @Override
+        public void onStreamStopped(String reason) {
+            eventLoop.execute(() -> listener.onWriteFailed(reason));
         }
     }
 }

@@ -1,11 +1,20 @@
 package io.varve.engine.log;
 
+import com.google.common.collect.Iterables;
 import io.varve.engine.format.IndexManifest;
+import io.varve.engine.format.LegacyPosition;
+import io.varve.engine.format.LogExtent;
+import io.varve.engine.format.LogSection;
+import io.varve.engine.stream.StreamLayout;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one mutable object of a shard.
  *
- * @param checkpoint the first log key that {@code manifest} does not cover
+ * @param legacyCheckpoint where the log starts, if that is in a log of format version 1
+ * @param extents the rest of the log after the checkpoint (S2). All but the last are closed
  * @param revision increases with each swap, so that no content repeats (R2)
  * @param token the store's version token of this revision or, before a swap, of the revision that it replaces
  */
@@ -13,25 +22,69 @@ public record Root(
         EpochId epoch,
         String leaderId,
         String leaderAddress,
-        LogPosition checkpoint,
+        @Nullable LegacyPosition legacyCheckpoint,
+        List<LogExtent> extents,
         IndexManifest manifest,
         long revision,
         String token) {
     /** The root of a new shard. */
-    public static final Root INITIAL = new Root(
-            EpochId.INITIAL, "", "", new LogPosition(EpochId.INITIAL, 0, 0), IndexManifest.getDefaultInstance(), 0, "");
+    static final Root INITIAL =
+            new Root(EpochId.INITIAL, "", "", null, List.of(), IndexManifest.getDefaultInstance(), 0, "");
 
-    /** Returns the next revision, with another checkpoint. */
-    public Root withCheckpoint(LogPosition newCheckpoint, IndexManifest newManifest) {
-        return new Root(epoch, leaderId, leaderAddress, newCheckpoint, newManifest, revision + 1, token);
+    /** Returns the log position up to which the index files and the packs hold everything. */
+    public long getCheckpoint() {
+        if (legacyCheckpoint != null) {
+            return legacyCheckpoint.getSequence();
+        }
+        return extents.isEmpty() ? 0 : extents.get(0).getFirstPosition();
     }
 
-    /** Returns the next revision, with another leader. */
-    Root withLeader(EpochId newEpoch, String newLeaderId, String newLeaderAddress) {
-        return new Root(newEpoch, newLeaderId, newLeaderAddress, checkpoint, manifest, revision + 1, token);
+    /** Returns the extent of the current epoch, unless that epoch has no stream. */
+    @Nullable
+    LogExtent findOpenExtent() {
+        return Iterables.getLast(extents, null);
+    }
+
+    /** Returns the key of the segment that holds {@code section}, which is after the checkpoint. */
+    public String getSegmentKey(LogSection section) {
+        LogExtent extent = extents.stream()
+                .filter(candidate -> candidate.getEpoch() == section.getEpoch())
+                .findFirst()
+                .orElseThrow();
+        return StreamLayout.getSlotKey(extent.getStreamId(), section.getSlot());
+    }
+
+    /** Returns the next revision, with a checkpoint at {@code position}. No later section is before {@code slot}. */
+    public Root withCheckpoint(long position, long slot, IndexManifest newManifest) {
+        LogExtent extent = extents.get(extents.size() - 1).toBuilder()
+                .setFirstPosition(position)
+                .setFirstSlot(slot)
+                .build();
+        return new Root(epoch, leaderId, leaderAddress, null, List.of(extent), newManifest, revision + 1, token);
+    }
+
+    /** Returns the next revision, in which the open extent is closed before {@code endSlot} and {@code next} follows it. */
+    Root withLeader(EpochId newEpoch, String newLeaderId, String newLeaderAddress, long endSlot, LogExtent next) {
+        List<LogExtent> newExtents = new ArrayList<>(extents);
+        if (!newExtents.isEmpty()) {
+            LogExtent last = newExtents.remove(newExtents.size() - 1);
+            if (last.getFirstPosition() < next.getFirstPosition()) {
+                newExtents.add(last.toBuilder().setEndSlot(endSlot).build());
+            }
+        }
+        newExtents.add(next);
+        return new Root(
+                newEpoch,
+                newLeaderId,
+                newLeaderAddress,
+                legacyCheckpoint,
+                List.copyOf(newExtents),
+                manifest,
+                revision + 1,
+                token);
     }
 
     Root withToken(String newToken) {
-        return new Root(epoch, leaderId, leaderAddress, checkpoint, manifest, revision, newToken);
+        return new Root(epoch, leaderId, leaderAddress, legacyCheckpoint, extents, manifest, revision, newToken);
     }
 }

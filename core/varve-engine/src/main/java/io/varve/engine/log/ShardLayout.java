@@ -1,20 +1,21 @@
 package io.varve.engine.log;
 
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** The names of a shard's objects. A name is a key relative to the shard's prefix. */
 public final class ShardLayout {
     public static final String INDEX_DIRECTORY = "index/";
 
-    /** One list page for each key of a slot, so that a sweep of recent slots does not list the whole history. */
+    public static final String PACK_DIRECTORY = "pack/";
+
+    /** The slots in each directory of a log of format version 1. */
     public static final int SLOTS_PER_DIRECTORY = 1000;
 
-    public static final int MAX_KEYS_PER_SLOT = 3;
+    /** Bounds the listing that the deletion of one pack needs. */
+    private static final int POSITIONS_PER_PACK_DIRECTORY = 16_384;
 
     private static final String EPOCH = "(\\d{1,18})-([0-9a-f]{16})";
     private static final Pattern SLOT_NAME = Pattern.compile("log/" + EPOCH + "/(\\d{1,15})/(\\d{1,3})(?:-([1-9]))?");
@@ -23,7 +24,25 @@ public final class ShardLayout {
 
     private static final Pattern DATA_NAME = Pattern.compile("data/(\\d{1,18})/[^/]+");
 
+    private static final Pattern PACK_NAME = Pattern.compile(PACK_DIRECTORY + "\\d+/(\\d{1,18})");
+
     private ShardLayout() {}
+
+    /** Returns the key of the object that a block location names. A name that starts with a slash is outside the shard. */
+    public static String getObjectKey(int shard, String name) {
+        return name.startsWith("/") ? name.substring(1) : getShardPrefix(shard) + name;
+    }
+
+    /** Returns the name of the pack whose first block belongs to the decision at the log position {@code position}. */
+    public static String getPackName(long position) {
+        return PACK_DIRECTORY + position / POSITIONS_PER_PACK_DIRECTORY + "/" + position;
+    }
+
+    /** Returns the log position of the pack {@code name}, if it denotes one. */
+    public static Optional<Long> parsePackPosition(String name) {
+        Matcher matcher = PACK_NAME.matcher(name);
+        return matcher.matches() ? Optional.of(Long.parseLong(matcher.group(1))) : Optional.empty();
+    }
 
     public static String getShardPrefix(int shard) {
         return "shards/" + shard + "/";
@@ -33,30 +52,8 @@ public final class ShardLayout {
         return getShardPrefix(shard) + "root";
     }
 
-    /** Returns the name of the slot's first key, by which the index refers to its segment. */
-    public static String getSlotName(LogPosition position) {
-        return getSlotDirectory(position) + position.slot() % SLOTS_PER_DIRECTORY;
-    }
-
-    /** Returns the name or key with {@code keyIndex} in the slot whose first name or key is {@code slotName}. */
-    public static String getCopyName(String slotName, int keyIndex) {
-        return keyIndex == 0 ? slotName : slotName + "-" + keyIndex;
-    }
-
-    /** Returns the names of all keys of a slot. */
-    public static List<String> getCopyNames(LogPosition position) {
-        String slotName = getSlotName(position);
-        return IntStream.range(0, position.keyCount())
-                .mapToObj(keyIndex -> getCopyName(slotName, keyIndex))
-                .toList();
-    }
-
     static boolean isSlotKey(String key) {
         return SLOT_KEY.matcher(key).matches();
-    }
-
-    public static String getSlotDirectory(LogPosition position) {
-        return "log/" + position.epoch() + "/" + position.slot() / SLOTS_PER_DIRECTORY + "/";
     }
 
     public static String getIndexDirectory(EpochId epoch) {
@@ -94,11 +91,15 @@ public final class ShardLayout {
         return new EpochId(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)));
     }
 
-    /** One key of a log slot, which need not be part of the chain. */
+    /** One key of a slot in a log of format version 1. */
     public record Slot(EpochId epoch, long index, int keyIndex) {
-        /** Returns the name of the slot's first key. */
+        public String getDirectory() {
+            return "log/" + epoch + "/" + index / SLOTS_PER_DIRECTORY + "/";
+        }
+
+        /** Returns the name of the slot's first key, by which the index refers to its segment. */
         public String getName() {
-            return getSlotName(new LogPosition(epoch, index, 0));
+            return getDirectory() + index % SLOTS_PER_DIRECTORY;
         }
     }
 }

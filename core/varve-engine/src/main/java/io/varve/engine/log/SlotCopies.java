@@ -4,6 +4,7 @@ import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.storage.ByteRange;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -16,7 +17,7 @@ import java.util.function.Function;
  * reached only a later key, and the first may then be absent or hold a seal (R3).
  */
 public final class SlotCopies {
-    /** A trailer and a {@code StoredEpoch}. A segment with blocks is larger, because its records contain its name. */
+    /** A trailer and a {@code StoredEpoch}. A segment with blocks is larger, because its records name them. */
     private static final int MAX_SEAL_BYTES = ObjectFormat.TRAILER_BYTES + 20;
 
     private SlotCopies() {}
@@ -39,7 +40,7 @@ public final class SlotCopies {
                                 copyKey,
                                 range,
                                 priority,
-                                object -> isSegmentSize(object.objectSize()) || !ShardLayout.isSlotKey(key)
+                                object -> isSegmentSize(object.objectSize()) || !hasCopies(key)
                                         ? Optional.of(decoder.apply(copyKey, object.bytes()))
                                         : Optional.<T>empty())
                         .thenApply(result -> result.flatMap(Function.identity())));
@@ -49,16 +50,20 @@ public final class SlotCopies {
     public static <T> CompletableFuture<T> readAnyCopy(
             String key, Function<String, CompletableFuture<Optional<T>>> reader) {
         return reader.apply(key)
-                .thenCompose(result -> result.isEmpty() && ShardLayout.isSlotKey(key)
-                        ? readDescending(key, ShardLayout.MAX_KEYS_PER_SLOT - 1, reader)
+                .thenCompose(result -> result.isEmpty() && hasCopies(key)
+                        ? readDescending(key, StreamLayout.KEYS_PER_SLOT - 1, reader)
                         : CompletableFuture.completedFuture(result))
                 .thenApply(result -> result.orElseThrow(() -> new MissingObjectException(key)));
+    }
+
+    private static boolean hasCopies(String key) {
+        return key.startsWith(StreamLayout.SLOT_PREFIX) || ShardLayout.isSlotKey(key);
     }
 
     /** A copy is deleted only once a lower key holds one (R14), so a descending search cannot miss them all. */
     private static <T> CompletableFuture<Optional<T>> readDescending(
             String key, int keyIndex, Function<String, CompletableFuture<Optional<T>>> reader) {
-        return reader.apply(ShardLayout.getCopyName(key, keyIndex))
+        return reader.apply(StreamLayout.getCopyKey(key, keyIndex))
                 .thenCompose(result -> result.isEmpty() && keyIndex > 0
                         ? readDescending(key, keyIndex - 1, reader)
                         : CompletableFuture.completedFuture(result));

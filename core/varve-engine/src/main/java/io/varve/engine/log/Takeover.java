@@ -1,96 +1,131 @@
 package io.varve.engine.log;
 
+import io.varve.engine.format.LegacyPosition;
+import io.varve.engine.format.LogExtent;
+import io.varve.engine.format.LogSection;
 import io.varve.engine.store.Priority;
-import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamWriter;
+import io.varve.engine.stream.Streams;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
-/** One attempt to become a shard's leader: seal the current epoch, then name the next one in the root. */
+/** One attempt to become a shard's leader: find or force the end of the current epoch, then name the next in the root (S4). */
 public final class Takeover {
-    /** Covers the writes that a busy leader has in flight, so that one round of seals stops it. */
-    private static final int BUSY_SEAL_COUNT = 10;
-
-    /** How long a competing candidate gets to swap the root, in median write latencies. */
-    private static final int COMPETITOR_WAIT_FACTOR = 4;
-
-    private static final long MIN_COMPETITOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    /** Slow writes or a pause inflate the latency estimate, and the competitor may be dead. */
-    private static final long MAX_COMPETITOR_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private final ShardLog log;
     private final LogReplica replica;
-    private final SlotSealer sealer;
+    private final LogTail tail;
+    private final LogWalker walker;
+    private final Streams streams;
     private final long suspectedEpoch;
     private final String nodeId;
     private final String nodeAddress;
-    private EpochId awaitedEpoch = EpochId.INITIAL;
 
     /** Prepares to replace the leader of epoch number {@code suspectedEpoch}, but no later one. */
-    public Takeover(ShardLog log, LogReplica replica, long suspectedEpoch, String nodeId, String nodeAddress) {
+    public Takeover(
+            ShardLog log, LogReplica replica, Streams streams, long suspectedEpoch, String nodeId, String nodeAddress) {
         this.log = log;
         this.replica = replica;
-        this.sealer = new SlotSealer(log);
+        this.tail = replica.tail;
+        this.walker = replica.walker;
+        this.streams = streams;
         this.suspectedEpoch = suspectedEpoch;
         this.nodeId = nodeId;
         this.nodeAddress = nodeAddress;
     }
 
-    /** Returns whether this node now leads, from the end of the replica and under its root. */
-    public CompletableFuture<Boolean> run() {
-        return replica.isStreaming() ? sealEpoch() : restart();
+    /** Returns the writer of the new epoch if this node now leads, from the end of the replica and under its root. */
+    public CompletableFuture<Optional<StreamWriter>> run() {
+        replica.takeoverCount++;
+        return start().whenComplete((writer, error) -> replica.takeoverCount--);
     }
 
-    private CompletableFuture<Boolean> restart() {
-        return replica.catchUp().thenCompose(ignored -> sealEpoch());
-    }
-
-    private CompletableFuture<Boolean> sealEpoch() {
-        EpochId rootEpoch = replica.getRoot().epoch();
-        if (rootEpoch.number() > suspectedEpoch) {
-            return CompletableFuture.completedFuture(false);
-        }
-        LogPosition end = replica.getEnd();
-        if (!end.epoch().equals(rootEpoch) && !end.epoch().equals(awaitedEpoch)) {
-            awaitedEpoch = end.epoch();
-            return waitForCompetitor().thenCompose(ignored -> restart());
-        }
-        CompletableFuture<Walk> sealing = sealer.walkToSeal(end, replica.isStreaming() ? BUSY_SEAL_COUNT : 1);
-        // The records are applied while the seals are in flight.
-        return CompletableFuture.runAsync(replica::getIndex, log.store().getEventLoop())
-                .thenCompose(ignored -> sealing)
-                .thenCompose(walk ->
-                        sealer.isOwnEpoch(walk.getEnd().epoch()) ? publishEpoch(walk, replica.getRoot()) : restart());
-    }
-
-    /** Swaps {@code root}. Success proves that it was still current after the walk, which validates the walk (R6). */
-    private CompletableFuture<Boolean> publishEpoch(Walk walk, Root root) {
-        EpochId epoch = walk.getEnd().epoch();
-        if (root.epoch().equals(epoch)) {
-            return CompletableFuture.completedFuture(replica.acceptWalk(walk, root)
-                    && replica.getRoot().epoch().equals(epoch)
-                    && replica.getEnd().equals(walk.getEnd()));
-        }
-        replica.adoptRoot(root);
-        if (root.epoch().number() >= epoch.number()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        if (!walk.isValid(root)) {
+    private CompletableFuture<Optional<StreamWriter>> start() {
+        // While the old epoch ends, a new stream is created, or an idle writer learns of its seal.
+        streams.openWriter().thenCompose(StreamWriter::confirmOpen);
+        if (!replica.isStreaming()) {
             return restart();
         }
-        return log.swapRoot(root.withLeader(epoch, nodeId, nodeAddress), Priority.CRITICAL)
-                .thenCompose(swapped ->
-                        swapped.map(CompletableFuture::completedFuture).orElseGet(log::readRoot))
-                .thenCompose(currentRoot -> publishEpoch(walk, currentRoot));
+        if (tail.findRelease() != null) {
+            return endEpoch();
+        }
+        // A seal ends all epochs of its stream, so the store must first show neither a later epoch nor a release.
+        return CompletableFuture.allOf(walker.refreshRoot(), walker.readRecentSections())
+                .thenCompose(ignored -> endEpoch());
     }
 
-    private CompletableFuture<Void> waitForCompetitor() {
-        StoreClient store = log.store();
-        long delayNanos = Math.max(
-                MIN_COMPETITOR_WAIT_NANOS,
-                COMPETITOR_WAIT_FACTOR * store.getHedgePolicy().getWriteLatencyNanos());
-        CompletableFuture<Void> elapsed = new CompletableFuture<>();
-        store.getEventLoop().schedule(Math.min(delayNanos, MAX_COMPETITOR_WAIT_NANOS), () -> elapsed.complete(null));
-        return elapsed;
+    private CompletableFuture<Optional<StreamWriter>> restart() {
+        return replica.catchUp().thenCompose(ignored -> endEpoch());
+    }
+
+    private CompletableFuture<Optional<StreamWriter>> endEpoch() {
+        Root root = tail.getRoot();
+        if (root.epoch().number() > suspectedEpoch || log.store().isClosed()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        LogExtent extent = root.findOpenExtent();
+        LegacyPosition legacyStart = root.legacyCheckpoint();
+        if (extent == null) {
+            return legacyStart == null ? publishEpoch(root.epoch(), 0) : sealLegacyLog(root.epoch(), legacyStart);
+        }
+        streams.scheduleCollection(extent.getStreamId());
+        LogSection release = tail.findRelease();
+        return walker.readClosedExtents(root)
+                .thenCompose(ignored ->
+                        release == null ? sealExtent(extent) : CompletableFuture.completedFuture(release.getSlot() + 1))
+                .thenCompose(endSlot -> publishEpoch(root.epoch(), endSlot));
+    }
+
+    private CompletableFuture<Long> sealExtent(LogExtent extent) {
+        long nextSlot = tail.getNextSlot(extent);
+        boolean isStreaming = replica.isStreaming();
+        CompletableFuture<Long> sealing = walker.callReader(extent, reader -> reader.sealStream(nextSlot, isStreaming));
+        // The records are applied while the seals are in flight.
+        replica.getIndex();
+        return sealing.thenCompose(endSlot -> walker.readExtent(extent, endSlot).thenApply(ignored -> endSlot));
+    }
+
+    private CompletableFuture<Optional<StreamWriter>> sealLegacyLog(EpochId endedEpoch, LegacyPosition start) {
+        LegacyWalk walk = new LegacyWalk(log, start);
+        return walk.walkToGap()
+                .thenCompose(ignored -> walk.walkToSeal())
+                .thenCompose(ignored -> walker.acceptLegacyWalk(start, walk))
+                .thenCompose(isValid -> isValid ? publishEpoch(endedEpoch, 0) : restart());
+    }
+
+    /** The tail holds all of {@code endedEpoch}. The new root keeps the checkpoint of the one that it replaces. */
+    private CompletableFuture<Optional<StreamWriter>> publishEpoch(EpochId endedEpoch, long endSlot) {
+        return streams.openWriter()
+                .whenCompleteAsync((writer, error) -> {}, log.store().getEventLoop())
+                .thenCompose(writer -> {
+                    Root root = tail.getRoot();
+                    // R7: another candidate has won.
+                    if (!root.epoch().equals(endedEpoch)) {
+                        return CompletableFuture.completedFuture(Optional.empty());
+                    }
+                    EpochId epoch = new EpochId(
+                            endedEpoch.number() + 1,
+                            log.store().getEnvironment().getRandom().nextLong());
+                    LogExtent extent = LogExtent.newBuilder()
+                            .setEpoch(epoch.number())
+                            .setStreamId(writer.getStreamId())
+                            .setFirstSlot(writer.getDurableSlot())
+                            .setFirstPosition(tail.getEndPosition())
+                            .build();
+                    return log.swapRoot(
+                                    root.withLeader(epoch, nodeId, nodeAddress, endSlot, extent),
+                                    replica.isStreaming() ? Priority.CRITICAL : Priority.FOREGROUND)
+                            .thenCompose(swapped -> swapped.map(CompletableFuture::completedFuture)
+                                    .orElseGet(log::readRoot))
+                            .thenAccept(tail::adoptRoot)
+                            .thenCompose(ignored -> tail.getRoot().epoch().equals(epoch)
+                                    ? confirmEpoch(epoch, writer)
+                                    : publishEpoch(endedEpoch, endSlot));
+                });
+    }
+
+    /** Only a migration has anything left to read: the seals that the new epoch must record. */
+    private CompletableFuture<Optional<StreamWriter>> confirmEpoch(EpochId epoch, StreamWriter writer) {
+        return walker.readClosedExtents(tail.getRoot())
+                .thenApply(ignored -> tail.getRoot().epoch().equals(epoch) ? Optional.of(writer) : Optional.empty());
     }
 }

@@ -2,6 +2,7 @@ package io.varve.engine.reclaim;
 
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.SlotCopies;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.storage.ListPage;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,7 +31,7 @@ public final class DuplicateFinder {
             int otherIndex = lowestKeyIndexesBySlotName.getOrDefault(slotName, slot.keyIndex());
             lowestKeyIndexesBySlotName.put(slotName, Math.min(otherIndex, slot.keyIndex()));
             if (otherIndex != slot.keyIndex()) {
-                duplicates.add(ShardLayout.getCopyName(slotName, Math.max(otherIndex, slot.keyIndex())));
+                duplicates.add(StreamLayout.getCopyKey(slotName, Math.max(otherIndex, slot.keyIndex())));
             }
         }
         return duplicates;

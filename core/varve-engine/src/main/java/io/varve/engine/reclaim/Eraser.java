@@ -10,7 +10,6 @@ import io.varve.engine.format.ErasureEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.KeyRange;
-import io.varve.engine.log.LogPosition;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.ShardCounter;
@@ -40,13 +39,17 @@ public final class Eraser {
             Family.JOURNALS);
     /** Bounds the cost of frequent expiries. */
     private static final int SWEEP_INTERVALS_BETWEEN_PURGES = 4;
-    /** Segments are repacked from this count on even without an erasure, which bounds the work of the next one. */
+    /** Segments of format version 1 are repacked after this many decisions even without an erasure, which bounds the work of the next one. */
     private static final int MAX_SEGMENT_BACKLOG = 50_000;
     /** A longer pass continues in the next round, so that it does not hold up releases. */
     private static final int MAX_REPACK_STEPS = 500;
 
-    /** The erasures that wait for {@code repacker} to finish the segments before {@code checkpoint}. */
-    private record Batch(List<ErasureQueue.Item> items, LogPosition checkpoint, Repacker repacker) {}
+    /** The erasures that wait for {@code repacker} to finish the segments of format version 1, and for {@code segmentDeletion} in the streams. */
+    private record Batch(
+            List<ErasureQueue.Item> items,
+            long checkpoint,
+            Repacker repacker,
+            CompletableFuture<Void> segmentDeletion) {}
 
     private record ShardProgress(long timeMillis, long segmentBacklog) {}
 
@@ -95,7 +98,7 @@ public final class Eraser {
                     nextPurgeMillis = progress.timeMillis() + purgeIntervalMillis;
                     return checkpoints
                             .requestCheckpoint()
-                            .thenCompose(root -> continueBatch(createBatch(items, root.checkpoint()), isRepacked));
+                            .thenCompose(root -> continueBatch(createBatch(items, root.getCheckpoint()), isRepacked));
                 });
     }
 
@@ -120,28 +123,27 @@ public final class Eraser {
     }
 
     /** A segment that is kept for its blocks also keeps its records, and the index does not tell whose those are. */
-    private Batch createBatch(List<ErasureQueue.Item> items, LogPosition checkpoint) {
+    private Batch createBatch(List<ErasureQueue.Item> items, long checkpoint) {
         return new Batch(
                 items,
                 checkpoint,
-                new Repacker(
-                        context,
-                        BlockRegistry::findSegments,
-                        segment -> LogRetention.isBefore(segment.name(), checkpoint)));
+                new Repacker(context, BlockRegistry::findSegments, segment -> true),
+                items.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : context.streams().awaitSegmentDeletion());
     }
 
     /** After a failure, the next batch starts from the first remaining segment. */
     private CompletableFuture<Void> continueBatch(Batch batch, boolean isRepacked) {
         unfinishedBatch = null;
         return batch.repacker().runSteps(MAX_REPACK_STEPS).thenCompose(hasEnded -> {
-            if (!hasEnded) {
+            if (!hasEnded || !batch.segmentDeletion().isDone()) {
                 unfinishedBatch = batch;
                 return CompletableFuture.completedFuture(null);
             }
             return context.stateMachine()
                     .decide(decision -> {
-                        ShardCounter.REPACKED_POSITION.set(
-                                decision.getBatch(), batch.checkpoint().sequence());
+                        ShardCounter.REPACKED_POSITION.set(decision.getBatch(), batch.checkpoint());
                         return batch.items();
                     })
                     .thenCompose(items ->

@@ -4,6 +4,7 @@ import io.varve.engine.index.IndexOptions;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.state.StateMachine;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 /** The parts of a leader that release, repacking and erasure share. Confined to the shard's event loop. */
 public record ReclaimContext(
         ShardLog log,
+        Streams streams,
         StateMachine stateMachine,
         UploadGenerations uploadGenerations,
         IndexWriter indexWriter,

@@ -69,9 +69,11 @@ final class Repacker {
                         return CompletableFuture.completedFuture(false);
                     }
                     lastName = plan.lastName();
-                    return Futures.collectResults(plan.sources().stream()
+                    return context.stateMachine()
+                            .settlePacks()
+                            .thenCompose(ignored -> Futures.collectResults(plan.sources().stream()
                                     .map(this::readSource)
-                                    .toList())
+                                    .toList()))
                             .thenCompose(sources -> replaceSources(
                                     sources.stream().flatMap(Optional::stream).toList(), plan.generation()));
                 });

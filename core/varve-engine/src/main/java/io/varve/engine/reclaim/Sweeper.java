@@ -1,11 +1,13 @@
 package io.varve.engine.reclaim;
 
+import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.SweepSchedule;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.log.EpochId;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
+import io.varve.engine.state.Decision;
 import io.varve.engine.state.StateMachine;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
@@ -63,29 +65,24 @@ public final class Sweeper {
                                 .thenCompose(ignored -> sweepDueDirectories()));
     }
 
-    /** Sweeps the index and the checkpoint's log directory: after each checkpoint, and at doubling ages without one. */
+    /** Sweeps the index: after each checkpoint, and at doubling ages without one. */
     public CompletableFuture<Void> sweepBehindCheckpoint() {
         Root root = checkpoints.getRoot();
         idleRoundCount = root.revision() == sweptRevision && replacedFiles.isEmpty() ? idleRoundCount + 1 : 0;
         if (Long.bitCount(idleRoundCount) > 1) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.allOf(sweepIndex(), sweepDirectory(ShardLayout.getSlotDirectory(root.checkpoint())))
-                .thenRun(() -> sweptRevision = root.revision());
+        return sweepIndex().thenRun(() -> sweptRevision = root.revision());
     }
 
-    /**
-     * Deletes the index files and the log objects that the current root does not need, apart from those in directories with
-     * a queued first or single sweep.
-     */
+    /** Deletes the index files that the current root does not need. */
     CompletableFuture<Void> sweepCheckpoint() {
-        String logDirectory = ShardLayout.getSlotDirectory(checkpoints.getRoot().checkpoint());
+
         List<String> garbage = new ArrayList<>();
-        return sweepDirectory(logDirectory)
-                .thenCompose(ignored -> store.listPages(shardPrefix + ShardLayout.INDEX_DIRECTORY, page -> {
+        return store.listPages(shardPrefix + ShardLayout.INDEX_DIRECTORY, page -> {
                     garbage.addAll(findReplacedFiles(page));
                     return CompletableFuture.completedFuture(null);
-                }))
+                })
                 .thenComposeAsync(
                         ignored -> deleteNames(garbage),
                         task -> store.getEventLoop().schedule(interval.toNanos(), task));
@@ -93,11 +90,16 @@ public final class Sweeper {
 
     /** An erasure relies on the first sweep of a log directory to find all of its slots behind the checkpoint. */
     private boolean mustWaitForCheckpoint(String directory) {
-        return LogRetention.hasSlotFrom(directory, checkpoints.getRoot().checkpoint());
+        return directory.startsWith("log/") && checkpoints.getRoot().legacyCheckpoint() != null;
     }
 
     private CompletableFuture<Boolean> runSweep(SweepSchedule.Sweep sweep) {
-        return sweepDirectory(sweep.entry().getDirectory())
+        String directory = sweep.entry().getDirectory();
+        // A released pack whose write is still in progress would outlast the sweep.
+        CompletableFuture<Void> settled = directory.startsWith(ShardLayout.PACK_DIRECTORY)
+                ? stateMachine.settlePacks()
+                : CompletableFuture.completedFuture(null);
+        return settled.thenCompose(ignored -> sweepDirectory(directory))
                 .thenCompose(ignored ->
                         stateMachine.decide(decision -> SweepSchedule.completeSweep(decision, sweep, interval)));
     }
@@ -111,21 +113,27 @@ public final class Sweeper {
                     .toList();
             // The judgement is a decision without records, so it waits until the state that it read is durable.
             return stateMachine
-                    .decide(decision -> findGarbage(decision.getView(), names, duplicates))
+                    .decide(decision -> findGarbage(decision, names, duplicates))
                     .thenCompose(this::deleteNames);
         });
     }
 
-    private List<String> findGarbage(IndexView view, List<String> names, Set<String> duplicates) {
-        view.prefetch(names.stream()
-                .<Runnable>map(name -> () -> isGarbage(view, name, duplicates))
-                .toList());
-        return names.stream().filter(name -> isGarbage(view, name, duplicates)).toList();
+    private List<String> findGarbage(Decision decision, List<String> names, Set<String> duplicates) {
+        decision.getView()
+                .prefetch(names.stream()
+                        .<Runnable>map(name -> () -> isGarbage(decision, name, duplicates))
+                        .toList());
+        return names.stream()
+                .filter(name -> isGarbage(decision, name, duplicates))
+                .toList();
     }
 
-    private boolean isGarbage(IndexView view, String name, Set<String> duplicates) {
-        return LogRetention.isGarbage(view, checkpoints.getRoot().checkpoint(), name, duplicates.contains(name))
-                || UploadGenerations.isGarbage(view, name);
+    private boolean isGarbage(Decision decision, String name, Set<String> duplicates) {
+        IndexView view = decision.getView();
+        return LogRetention.isGarbage(view, checkpoints.getRoot(), name, duplicates.contains(name))
+                || UploadGenerations.isGarbage(view, name)
+                || BlockRegistry.isReleasedPack(
+                        view, name, decision.getOpenPack().position());
     }
 
     private CompletableFuture<Void> sweepIndex() {

@@ -3,7 +3,6 @@ package io.varve.engine.shard;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexWriter;
-import io.varve.engine.log.LogPosition;
 import io.varve.engine.log.LogWriter;
 import io.varve.engine.log.Root;
 import io.varve.engine.reclaim.Sweeper;
@@ -19,8 +18,11 @@ final class Checkpointer implements Sweeper.Checkpoints {
     private static final long TRIGGER_BYTES = 8 << 20;
     private static final double TRIGGER_BACKLOG = 0.25;
 
-    /** Replaying fewer segments than this costs less than a checkpoint, so a quiet shard waits longer. */
-    private static final int BUSY_SEGMENT_COUNT = 32;
+    /** Replaying fewer bytes than this costs less than a checkpoint, so a quiet shard waits longer. */
+    private static final long BUSY_BYTES = 2 << 20;
+
+    /** A process without the log tail must read every retained slot of the stream, whichever shards filled it. */
+    private static final int MAX_RETAINED_SLOT_COUNT = 1024;
 
     private static final int QUIET_INTERVAL_FACTOR = 6;
 
@@ -36,12 +38,16 @@ final class Checkpointer implements Sweeper.Checkpoints {
 
     private boolean isRequested;
 
+    /** Random, so that the checkpoints of a stream's shards drift apart. */
+    private double intervalFactor;
+
     Checkpointer(Epoch epoch, IndexWriter indexWriter, IndexPressure pressure, Root root, Duration interval) {
         this.pressure = pressure;
         this.epoch = epoch;
         this.indexWriter = indexWriter;
         this.intervalNanos = interval.toNanos();
         this.root = root;
+        this.intervalFactor = epoch.getEnvironment().getRandom().nextDouble(0.5, 1);
         this.unsettledManifest = root.manifest();
         // Shards that start together must not checkpoint together.
         this.lastCheckpointNanos = epoch.getEnvironment().nanoTime()
@@ -73,17 +79,27 @@ final class Checkpointer implements Sweeper.Checkpoints {
         if (!isRequested && !isDue(nowNanos - lastCheckpointNanos)) {
             return CompletableFuture.completedFuture(null);
         }
-        lastCheckpointNanos = nowNanos;
+        // This can fail on a damaged segment, so it precedes the freeze, which cannot be undone.
+        return epoch.getPacker()
+                .settleInheritedPacks()
+                .thenCompose(ignored -> epoch.isActive() ? writeCheckpoint() : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Void> writeCheckpoint() {
+        lastCheckpointNanos = epoch.getEnvironment().nanoTime();
+        intervalFactor = epoch.getEnvironment().getRandom().nextDouble(0.75, 1);
         CompletableFuture<Root> published = nextCheckpoint;
         nextCheckpoint = new CompletableFuture<>();
         isRequested = false;
         LogWriter writer = epoch.getWriter();
-        writer.cutSegment();
-        LogPosition position = writer.getOpenPosition();
+        epoch.getPacker().closePack();
+        long position = writer.getAppendedPosition();
+        long slot = writer.startCheckpoint();
+        CompletableFuture<Void> settled = epoch.getPacker().awaitOwnPacks();
         indexWriter.freezeMemoryTable();
-        return writer.awaitDurable(position.sequence())
-                .thenCompose(ignored -> indexWriter.flushFrozenTable())
-                .thenCompose(ignored -> publishCheckpoint(position))
+        return writer.awaitDurable(position)
+                .thenCompose(ignored -> CompletableFuture.allOf(indexWriter.flushFrozenTable(), settled))
+                .thenCompose(ignored -> publishCheckpoint(position, slot))
                 .thenRun(() -> published.complete(root))
                 .exceptionally(error -> {
                     epoch.end("the checkpoint failed: " + Futures.unwrapCause(error));
@@ -95,23 +111,25 @@ final class Checkpointer implements Sweeper.Checkpoints {
         Index index = epoch.getIndex();
         // Measuring also returns the last flushed table's bytes to the node, which an idle shard would otherwise keep.
         double memoryBacklog = pressure.measureMemoryBacklog();
-        long segmentCount =
-                epoch.getWriter().getAppendedSequence() - root.checkpoint().sequence();
-        if (segmentCount == 0) {
+        if (epoch.getWriter().getAppendedPosition() == root.getCheckpoint()) {
             return elapsedNanos >= intervalNanos && !index.getManifest().equals(root.manifest());
         }
+        boolean isBusy = index.getMemoryTableBytes() >= BUSY_BYTES
+                || epoch.getWriter().countRetainedSlots() >= intervalFactor * MAX_RETAINED_SLOT_COUNT;
         return index.getMemoryTableBytes() >= TRIGGER_BYTES
                 || memoryBacklog >= TRIGGER_BACKLOG
-                || elapsedNanos >= intervalNanos * (segmentCount >= BUSY_SEGMENT_COUNT ? 1 : QUIET_INTERVAL_FACTOR);
+                || pressure.isNodeAboveWatermark()
+                || elapsedNanos >= intervalNanos * (isBusy ? 1 : intervalFactor * QUIET_INTERVAL_FACTOR);
     }
 
-    private CompletableFuture<Void> publishCheckpoint(LogPosition position) {
+    private CompletableFuture<Void> publishCheckpoint(long position, long slot) {
         unsettledManifest = epoch.getIndex().getManifest();
         // R7: the token is that of this leader's own last swap, so the root of another epoch is never replaced.
         return epoch.getLog()
-                .swapRoot(root.withCheckpoint(position, unsettledManifest), Priority.BACKGROUND)
+                .swapRoot(root.withCheckpoint(position, slot, unsettledManifest), Priority.BACKGROUND)
                 .thenAccept(swapped -> {
                     root = swapped.orElseThrow(() -> epoch.end("another writer swapped the root"));
+                    epoch.getWriter().recordCheckpoint(position);
                     epoch.getListener().onRootSwapped(root);
                 });
     }

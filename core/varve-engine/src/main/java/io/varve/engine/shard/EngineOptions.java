@@ -3,14 +3,17 @@ package io.varve.engine.shard;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.index.IndexOptions;
-import io.varve.engine.log.WritePolicy;
+import io.varve.engine.stream.StreamOptions;
+import io.varve.engine.stream.WritePolicy;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The engine's settings. None of them affects safety.
  *
  * @param ledgerRetention how long after its issue time a request id can be re-sent for its original outcome
- * @param checkpointInterval the time between checkpoints of a busy shard
+ * @param checkpointInterval the time between checkpoints of a shard with many new records. Other shards wait longer
  * @param sweepInterval the time between rounds of reclamation
  * @param inlineCommitBytes the most block bytes that one commit may carry in a log segment
  */
@@ -34,6 +37,11 @@ public record EngineOptions(
         checkArgument(checkpointInterval.toMillis() > 0, "Checkpoint interval %s is below 1 ms", checkpointInterval);
         checkArgument(sweepInterval.toMillis() > 0, "Sweep interval %s is below 1 ms", sweepInterval);
         checkArgument(inlineCommitBytes >= 0, "Inline commit size %s is negative", inlineCommitBytes);
+    }
+
+    StreamOptions toStreamOptions() {
+        return new StreamOptions(
+                writePolicy, Collections.min(List.of(checkpointInterval, sweepInterval)), sweepInterval);
     }
 
     public EngineOptions withLedgerRetention(Duration value) {

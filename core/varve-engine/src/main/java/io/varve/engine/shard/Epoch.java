@@ -1,24 +1,23 @@
 package io.varve.engine.shard;
 
-import com.google.protobuf.ByteString;
-import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.block.Packer;
+import io.varve.engine.format.LogSection;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
 import io.varve.engine.log.EpochId;
 import io.varve.engine.log.LeadershipLostException;
-import io.varve.engine.log.LogEntry;
-import io.varve.engine.log.LogPosition;
+import io.varve.engine.log.LegacyWalk;
 import io.varve.engine.log.LogWriter;
 import io.varve.engine.log.Root;
-import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.log.SharedBarrier;
 import io.varve.engine.reclaim.LogRetention;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.OpenPack;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateMachine;
+import io.varve.engine.stream.StreamChannel;
 import io.varve.protocol.runtime.Environment;
 import java.util.List;
 import java.util.OptionalLong;
@@ -35,7 +34,10 @@ import org.slf4j.LoggerFactory;
 final class Epoch implements StateMachine, LogWriter.Listener {
     /** Receives what became durable, and the end of the epoch. */
     interface Listener {
-        void onSegmentDurable(LogEntry.Segment segment);
+        void onSectionDurable(LogSection section);
+
+        /** Offers the result of {@link LogWriter#describeProgress}, at each tick of the shard clock. */
+        void onProgress(LogSection progress);
 
         void onRootSwapped(Root root);
 
@@ -50,33 +52,41 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final LogWriter writer;
     private final ShardClock clock;
     private final WallClock wallClock;
-    private final SharedBarrier leadershipBarrier;
+    private final Packer packer;
+    private final ShardLoop eventLoop;
     private final Listener listener;
     private final int stepBytes;
-    private volatile Progress progress;
+    private long savedClockMillis;
 
-    /** The sum of the checksums of the blocks in the open segment. */
-    private int openChecksumSum;
+    /** Set from the release or the end on, when no further decision or read may start (S3, S6). */
+    private @Nullable LeadershipLostException stopCause;
 
-    private @Nullable LeadershipLostException endCause;
+    private boolean hasEnded;
 
     Epoch(
-            ShardLog log,
-            LogPosition start,
-            Index index,
+            ShardLog shardLog,
+            ShardLoop eventLoop,
+            EpochStart start,
             long startTimeMillis,
             EngineOptions options,
             Listener listener) {
-        this.id = start.epoch();
-        this.log = log;
-        this.index = index;
+        this.id = start.root().epoch();
+        this.log = shardLog.newChild();
+        this.eventLoop = eventLoop;
+        this.index = start.index();
         this.listener = listener;
-        this.progress = new Progress(start.sequence(), OptionalLong.empty());
+        this.savedClockMillis = startTimeMillis;
         this.stepBytes = options.index().getStepBytes();
-        this.writer = new LogWriter(log, start, options.writePolicy(), this);
+        this.writer = new LogWriter(start.stream(), log.shard(), id.number(), start.position(), eventLoop, this);
+        // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
+        this.packer = new Packer(shardLog, writer, index, start.blocks());
         this.clock = new ShardClock(log.store().getEnvironment(), startTimeMillis, writer::getOldestWriteNanos);
         this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
-        this.leadershipBarrier = SharedBarrier.newPipelinedBarrier(log.store(), this::checkRootEpoch);
+    }
+
+    @Override
+    public CompletableFuture<Void> settlePacks() {
+        return CompletableFuture.allOf(packer.settleInheritedPacks(), packer.awaitOwnPacks());
     }
 
     @Override
@@ -96,14 +106,21 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     /** Runs {@code reader} once its pages are cached, unless the epoch has ended by then. */
     <T> CompletableFuture<T> readState(
             Function<IndexView, CompletableFuture<T>> reader, @Nullable IndexView previousView) {
+        eventLoop.checkOwnership();
         CompletableFuture<CompletableFuture<T>> read = index.read(
-                view -> endCause == null ? reader.apply(view) : CompletableFuture.<T>failedFuture(endCause),
+                view -> stopCause == null ? reader.apply(view) : CompletableFuture.<T>failedFuture(stopCause),
                 previousView);
         return read.isDone() && !read.isCompletedExceptionally() ? read.join() : read.thenCompose(Function.identity());
     }
 
     Decision newDecision(IndexView view, OptionalLong clientTimeMillis) {
-        return new Decision(view, writer, wallClock.readTime(clientTimeMillis), clock.getTimeMillis(), stepBytes);
+        return new Decision(
+                view,
+                writer.getAppendedPosition() + 1,
+                packer.getOpenPack(),
+                wallClock.readTime(clientTimeMillis),
+                clock.getTimeMillis(),
+                stepBytes);
     }
 
     Query newQuery(IndexView view, OptionalLong clientTimeMillis, byte @Nullable [] resumeKey) {
@@ -111,86 +128,115 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     void applyDecision(Decision decision) {
-        openChecksumSum += decision.getInlineChecksumSum();
-        applyBatch(decision.getBatch(), decision.getInlineBlocks());
+        eventLoop.checkOwnership();
+        try {
+            OpenPack pack = decision.getOpenPack();
+            if (!decision.getInlineBlocks().isEmpty()) {
+                applyBatch(
+                        decision.getBatch(),
+                        decision.getShardTimeMillis(),
+                        new StreamChannel.InlineBlocks(
+                                decision.getInlineBlocks(),
+                                decision.getInlineChecksumSum(),
+                                pack.position(),
+                                pack.byteCount()));
+                packer.addBlocks(decision);
+            } else if (!decision.getBatch().isEmpty()) {
+                applyBatch(decision.getBatch(), decision.getShardTimeMillis(), StreamChannel.InlineBlocks.NONE);
+            }
+            if (decision.closesPack()) {
+                packer.closePack();
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // The index may now differ from the log.
+            throw fail("applying a decision", e);
+        }
     }
 
-    /** Records the seals that the takeover followed (R4). They precede every other record of the epoch. */
-    void recordSeals(List<LogEntry.Seal> seals) {
-        WriteBatch batch = new WriteBatch();
-        seals.forEach(seal -> LogRetention.recordSeal(batch, seal.position(), clock.getTimeMillis()));
-        applyBatch(batch, List.of());
+    /** Records the seals in a log of format version 1, so that they are never deleted (R4). */
+    void recordSeals(List<LegacyWalk.Seal> seals) {
+        if (!seals.isEmpty()) {
+            WriteBatch batch = new WriteBatch();
+            seals.forEach(seal -> LogRetention.recordSeal(batch, seal, savedClockMillis));
+            applyBatch(batch, savedClockMillis, StreamChannel.InlineBlocks.NONE);
+        }
     }
 
     void saveClock() {
-        if (endCause == null) {
-            WriteBatch batch = new WriteBatch();
-            ShardCounter.CLOCK.set(batch, clock.getTimeMillis());
-            applyBatch(batch, List.of());
+        if (isActive()) {
+            applyBatch(new WriteBatch(), clock.getTimeMillis(), StreamChannel.InlineBlocks.NONE);
         }
     }
 
     /** Waits until the records appended so far, up to {@code logPosition}, are durable (R3). */
     CompletableFuture<Void> awaitDurable(long logPosition) {
-        return writer.awaitDurable(Math.min(logPosition, writer.getAppendedSequence()));
+        return writer.awaitDurable(logPosition);
     }
 
-    /** Waits until a root read that starts after this call still names this epoch (R12). */
+    /** Waits for proof that this epoch had no successor when this was called (R12). */
     CompletableFuture<Void> confirmLeadership() {
-        return leadershipBarrier.awaitCheck();
+        if (stopCause != null) {
+            return CompletableFuture.failedFuture(stopCause);
+        }
+        return writer.confirmLeadership().thenAccept(isLeader -> {
+            if (!isLeader) {
+                throw newLossException("it may have a successor");
+            }
+        });
+    }
+
+    /** Appends the last decision (S3). The future completes when it is durable. */
+    CompletableFuture<Void> release() {
+        stopCause = newLossException("the shard is handed over");
+        packer.closePack();
+        writer.appendRelease();
+        return awaitDurable(Long.MAX_VALUE);
     }
 
     /** Ends the epoch without a verdict on unconfirmed records (R5). Returns the exception that their waiters get. */
     LeadershipLostException end(String reason) {
-        if (endCause == null) {
+        eventLoop.checkOwnership();
+        LeadershipLostException cause = stopCause == null ? newLossException(reason) : stopCause;
+        if (!hasEnded) {
             LOGGER.info("Shard {} left epoch {}: {}", log.shard(), id, reason);
-            endCause = new LeadershipLostException("Epoch " + id + " of shard " + log.shard() + " ended: " + reason);
+            hasEnded = true;
+            stopCause = cause;
             log.store().close();
             listener.onEpochEnded(id);
-            writer.close(endCause);
+            writer.close(cause);
         }
-        return endCause;
+        return cause;
+    }
+
+    /** Ends the epoch after an unexpected {@code error} in {@code activity}, because its state can no longer be trusted. */
+    LeadershipLostException fail(String activity, Throwable error) {
+        LOGGER.error("Shard {} failed unexpectedly in {}", log.shard(), activity, error);
+        return end(activity + " failed: " + error);
     }
 
     boolean hasEnded() {
-        return endCause != null;
+        return hasEnded;
+    }
+
+    /** Returns whether the epoch can still append decisions. */
+    boolean isActive() {
+        return stopCause == null;
     }
 
     /** Any thread may call this. */
     ShardStatus getStatus() {
-        Progress current = progress;
         long nowNanos = getEnvironment().nanoTime();
         return new ShardStatus(
                 true,
                 id.number(),
-                current.durablePosition(),
-                nowNanos - current.oldestWriteNanos().orElse(nowNanos));
+                writer.getDurablePosition(),
+                Math.max(0, nowNanos - writer.getOldestWriteNanos().orElse(nowNanos)));
     }
 
     @Override
-    public ByteString finishSegment(LogPosition position, List<ByteString> blocks) {
-        WriteBatch batch = new WriteBatch();
-        ShardCounter.CLOCK.set(batch, clock.getTimeMillis());
-        LogRetention.recordSegment(batch, position, clock.getTimeMillis());
-        if (!blocks.isEmpty()) {
-            BlockRegistry.registerSegment(
-                    batch,
-                    ShardLayout.getSlotName(position),
-                    blocks.stream().map(ByteString::size).toList(),
-                    openChecksumSum);
-            openChecksumSum = 0;
-        }
-        ByteString records = batch.toRecords();
-        index.applyRecords(records);
-        publishProgress();
-        return records;
-    }
-
-    @Override
-    public void onDurable(LogEntry.Segment segment) {
+    public void onDurable(LogSection section) {
         clock.recordWriteProgress();
-        publishProgress();
-        listener.onSegmentDurable(segment);
+        listener.onSectionDurable(section);
     }
 
     @Override
@@ -198,30 +244,21 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         end(reason);
     }
 
-    private void applyBatch(WriteBatch batch, List<ByteString> inlineBlocks) {
-        if (batch.isEmpty()) {
-            return;
+    private void applyBatch(WriteBatch batch, long clockMillis, StreamChannel.InlineBlocks blocks) {
+        if (clockMillis > savedClockMillis) {
+            savedClockMillis = clockMillis;
+            ShardCounter.CLOCK.set(batch, clockMillis);
         }
-        ByteString records = batch.toRecords();
-        try {
-            index.applyBatch(batch);
-            writer.append(records, inlineBlocks);
-        } catch (RuntimeException | OutOfMemoryError e) {
-            // The index may now differ from the log.
-            throw end("applying a decision failed: " + e);
-        }
+        index.applyBatch(batch);
+        writer.appendDecision(batch.toRecords(), blocks);
     }
 
-    private void publishProgress() {
-        progress = new Progress(writer.getDurableSequence(), writer.getOldestWriteNanos());
+    private LeadershipLostException newLossException(String reason) {
+        return new LeadershipLostException("Epoch " + id + " of shard " + log.shard() + " ended: " + reason);
     }
 
-    private CompletableFuture<Void> checkRootEpoch() {
-        return log.readRootEpoch().thenAccept(rootEpoch -> {
-            if (!rootEpoch.equals(id)) {
-                throw end("the root names epoch " + rootEpoch);
-            }
-        });
+    Packer getPacker() {
+        return packer;
     }
 
     Environment getEnvironment() {
@@ -247,6 +284,4 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     Listener getListener() {
         return listener;
     }
-
-    private record Progress(long durablePosition, OptionalLong oldestWriteNanos) {}
 }

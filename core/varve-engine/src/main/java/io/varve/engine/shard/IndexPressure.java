@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import io.varve.engine.block.Packer;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.index.Index;
@@ -17,13 +18,15 @@ final class IndexPressure {
     private static final double RESERVATION_FACTOR = 1.01;
 
     private final Index index;
+    private final Packer packer;
     private final IndexWriter indexWriter;
     private final MemoryPool memoryPool;
     private long chargedBytes;
     private boolean isClosed;
 
-    IndexPressure(Index index, IndexWriter indexWriter, MemoryPool memoryPool) {
+    IndexPressure(Index index, Packer packer, IndexWriter indexWriter, MemoryPool memoryPool) {
         this.index = index;
+        this.packer = packer;
         this.indexWriter = indexWriter;
         this.memoryPool = memoryPool;
     }
@@ -37,13 +40,18 @@ final class IndexPressure {
 
     /** A shard may hold as much as the node has free, so one whose checkpoints hang leaves room for the others. */
     double measureMemoryBacklog() {
-        long byteCount = isClosed ? 0 : index.getMemoryTableBytes();
+        long byteCount = isClosed ? 0 : index.getMemoryTableBytes() + packer.getBufferedBytes();
         long reservationBytes = (long) (byteCount * RESERVATION_FACTOR);
         if (chargedBytes < byteCount || chargedBytes > reservationBytes) {
             chargeBytes(reservationBytes);
         }
         return (double) byteCount
                 / Math.max(1, Math.min(MAX_MEMORY_TABLE_BYTES, memoryPool.getFreeBytes(Stage.MEMORY_TABLES)));
+    }
+
+    /** Returns whether the memory tables of all shards together use more than half of their limit. */
+    boolean isNodeAboveWatermark() {
+        return memoryPool.getUsedBytes(Stage.MEMORY_TABLES) > memoryPool.getFreeBytes(Stage.MEMORY_TABLES);
     }
 
     void close() {

@@ -42,7 +42,7 @@ final class Leader {
     Leader(Epoch epoch, Root root, ShardContext context) {
         EngineOptions options = context.options();
         this.eventLoop = epoch.getLog().store().getEventLoop();
-        this.logShare = new LogShare(epoch.getEnvironment());
+        this.logShare = new LogShare(epoch.getEnvironment(), context.neighborEndNanos());
         this.epoch = epoch;
         this.watchers = new Watchers(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
@@ -106,7 +106,11 @@ final class Leader {
         long blockBytes = Requests.countBlockBytes(request);
         return blockBytes > 0
                 && (!Requests.fitsInline(request, inlineCommitBytes)
-                        || !logShare.tryInline(request.getDatabase(), blockBytes, job.getArrivalNanos()));
+                        || !logShare.tryInline(
+                                request.getDatabase(),
+                                blockBytes,
+                                epoch.getWriter().isLinkSaturated(),
+                                job.getArrivalNanos()));
     }
 
     private boolean exceedsBacklog(Request request) {
@@ -175,7 +179,8 @@ final class Leader {
         applyDecision(job, decision);
         commitStepper.releaseDatabase(job);
         watchers.notifyWaiters(request.getDatabase());
-        // A durable record proves leadership. An answer without one, such as a replay, needs the root read.
+        // A durable record proves leadership. An answer without one, such as a replay, needs a read of the stream
+        // record.
         return releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());
     }
 
@@ -191,7 +196,7 @@ final class Leader {
 
     private Response describeLog(IndexView view, GetLogPosition request) {
         LogStatus.Builder status = LogStatus.newBuilder()
-                .setLogPosition(epoch.getWriter().getDurableSequence())
+                .setLogPosition(epoch.getWriter().getDurablePosition())
                 .setUploadGeneration(request.getForUpload() ? uploadGenerations.acquireGeneration(view) : 0);
         return Response.newBuilder().setLogStatus(status).build();
     }

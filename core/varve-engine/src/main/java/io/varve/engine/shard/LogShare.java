@@ -3,6 +3,7 @@ package io.varve.engine.shard;
 import io.varve.engine.flow.UsageMeter;
 import io.varve.protocol.runtime.Environment;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Finds the databases that write far more to a shard's log than their neighbors. Confined to the event loop. */
 final class LogShare {
@@ -15,11 +16,11 @@ final class LogShare {
     private static final long NEIGHBOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final UsageMeter usage;
-    private long neighborEndNanos;
+    private final AtomicLong neighborEndNanos;
 
-    LogShare(Environment environment) {
+    LogShare(Environment environment, AtomicLong neighborEndNanos) {
         usage = new UsageMeter(environment::nanoTime);
-        neighborEndNanos = environment.nanoTime();
+        this.neighborEndNanos = neighborEndNanos;
     }
 
     /** Counts the records and inline blocks of one decision. */
@@ -31,12 +32,17 @@ final class LogShare {
      * Returns whether a commit's blocks may be inline, where the small commits of other databases would wait for them
      * (R3). Redirected bytes count too, so that a database over its quota stays out of the log.
      */
-    boolean tryInline(String database, long blockBytes, long nowNanos) {
+    boolean tryInline(String database, long blockBytes, boolean isLinkSaturated, long nowNanos) {
         if (blockBytes < MIN_UPLOAD_BYTES) {
-            neighborEndNanos = usage.isHeavy(database) ? neighborEndNanos : nowNanos + NEIGHBOR_TIMEOUT_NANOS;
+            // All shards share the value, so most commits only read it.
+            if (neighborEndNanos.get() - nowNanos < NEIGHBOR_TIMEOUT_NANOS / 2 && !usage.isHeavy(database)) {
+                neighborEndNanos.set(nowNanos + NEIGHBOR_TIMEOUT_NANOS);
+            }
             return true;
         }
-        if (nowNanos - neighborEndNanos >= 0 || !usage.exceedsLightOwners(database, NEIGHBOR_FACTOR)) {
+        // An inline block is sent twice, and an uploaded one once.
+        if (!isLinkSaturated
+                && (nowNanos - neighborEndNanos.get() >= 0 || !usage.exceedsLightOwners(database, NEIGHBOR_FACTOR))) {
             return true;
         }
         usage.recordBytes(database, blockBytes);

@@ -3,8 +3,10 @@ package io.varve.engine.shard;
 import static com.google.common.collect.Comparators.min;
 
 import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.ledger.RequestLedger;
+import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.reclaim.Eraser;
@@ -12,11 +14,16 @@ import io.varve.engine.reclaim.ReclaimContext;
 import io.varve.engine.reclaim.Releaser;
 import io.varve.engine.reclaim.Sweeper;
 import io.varve.engine.reclaim.UploadGenerations;
+import io.varve.engine.state.FailureException;
+import io.varve.engine.state.Keys;
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.transaction.TransactionTimers;
 import io.varve.protocol.runtime.Futures;
+import io.varve.storage.StorageException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +36,9 @@ final class Maintenance {
     private static final Duration TIMER_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_CLOCK_SAVE_DELAY = Duration.ofSeconds(16);
 
+    /** Only sweeps wait for the clock of most shards, and their writes would add to the load of a failover. */
+    private static final Duration MIN_IDLE_CLOCK_SAVE_DELAY = Duration.ofSeconds(8);
+
     private final Epoch epoch;
     private final IndexWriter indexWriter;
     private final IndexPressure pressure;
@@ -38,7 +48,7 @@ final class Maintenance {
         this.epoch = epoch;
         this.indexWriter =
                 new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
-        this.pressure = new IndexPressure(epoch.getIndex(), indexWriter, context.memoryPool());
+        this.pressure = new IndexPressure(epoch.getIndex(), epoch.getPacker(), indexWriter, context.memoryPool());
         Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
         Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
         Duration retention = options.ledgerRetention();
@@ -54,13 +64,13 @@ final class Maintenance {
         repeatTask("upload rotation", TIMER_INTERVAL, uploadGenerations::rotateIfDue);
         tickClock();
         saveClockAfter(ShardClock.TICK_INTERVAL);
-        ReclaimContext reclaimContext =
-                new ReclaimContext(epoch.getLog(), epoch, uploadGenerations, indexWriter, options.index());
+        ReclaimContext reclaimContext = new ReclaimContext(
+                epoch.getLog(), context.streams(), epoch, uploadGenerations, indexWriter, options.index());
         Releaser releaser = new Releaser(
                 reclaimContext,
                 new Eraser(reclaimContext, checkpointer, sweeper, timers::getFirstDueMillis, options.sweepInterval()));
         // Each round of the releaser repeats a failed migration.
-        releaser.migrateShard();
+        runTask("erasure migration", releaser::migrateShard);
         repeatTask("release", options.sweepInterval(), releaser::runRound);
         // The first round is early, so that leaders with short epochs still reclaim.
         repeatTask(
@@ -83,6 +93,7 @@ final class Maintenance {
     private void tickClock() {
         if (!epoch.hasEnded()) {
             epoch.getClock().advanceTime();
+            epoch.getListener().onProgress(epoch.getWriter().describeProgress());
             epoch.getLog().store().getEventLoop().schedule(ShardClock.TICK_INTERVAL.toNanos(), this::tickClock);
         }
     }
@@ -93,9 +104,22 @@ final class Maintenance {
             return;
         }
         epoch.getLog().store().getEventLoop().schedule(delay.toNanos(), () -> {
-            epoch.saveClock();
+            runTask(
+                    "clock save",
+                    () -> epoch.readState(view -> {
+                        if (delay.compareTo(MIN_IDLE_CLOCK_SAVE_DELAY) >= 0 || hasTimedWork(view)) {
+                            epoch.saveClock();
+                        }
+                        return CompletableFuture.completedFuture(null);
+                    }));
             saveClockAfter(delay.multipliedBy(2));
         });
+    }
+
+    private static boolean hasTimedWork(IndexView view) {
+        return Stream.of(Family.TRANSACTION_TIMERS, Family.ERASURES)
+                .anyMatch(family ->
+                        view.scan(family, new byte[0], Keys.getNamesEnd()).next());
     }
 
     private CompletableFuture<Void> trimLedger(Duration retention) {
@@ -110,19 +134,31 @@ final class Maintenance {
     private void repeatTask(String name, Duration delay, Duration interval, Supplier<CompletableFuture<Void>> task) {
         long jitterNanos = epoch.getEnvironment().getRandom().nextLong(delay.toNanos() / 4 + 1);
         epoch.getLog().store().getEventLoop().schedule(delay.toNanos() + jitterNanos, () -> {
-            if (epoch.hasEnded()) {
-                return;
+            if (epoch.isActive()) {
+                runTask(name, task).thenRun(() -> repeatTask(name, interval, task));
             }
-            task.get().whenComplete((ignored, error) -> {
-                if (error != null && !epoch.hasEnded()) {
-                    LOGGER.warn(
-                            "Shard {} will retry a failed {}: {}",
-                            epoch.getLog().shard(),
-                            name,
-                            Futures.unwrapCause(error).toString());
-                }
-                repeatTask(name, interval, task);
-            });
         });
+    }
+
+    /** A failure of the store leaves {@code task} to its next round. Any other failure ends the epoch. */
+    private CompletableFuture<Void> runTask(String name, Supplier<CompletableFuture<Void>> task) {
+        return CompletableFuture.completedFuture(task)
+                .thenCompose(Supplier::get)
+                .exceptionally(error -> {
+                    Throwable cause = Futures.unwrapCause(error);
+                    if (!(cause instanceof StorageException
+                            || cause instanceof CorruptObjectException
+                            || cause instanceof LeadershipLostException
+                            || cause instanceof FailureException)) {
+                        epoch.getLog().store().getEventLoop().execute(() -> epoch.fail("the " + name, cause));
+                    } else if (epoch.isActive()) {
+                        LOGGER.warn(
+                                "Shard {} will retry a failed {}: {}",
+                                epoch.getLog().shard(),
+                                name,
+                                cause.toString());
+                    }
+                    return null;
+                });
     }
 }

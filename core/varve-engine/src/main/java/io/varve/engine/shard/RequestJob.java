@@ -3,6 +3,7 @@ package io.varve.engine.shard;
 import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.flow.Job;
 import io.varve.protocol.Requests;
+import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +24,25 @@ abstract class RequestJob extends Job {
     /** Sheds the request or queues its first turn. Any thread may call this, so shedding costs the event loop nothing. */
     final CompletableFuture<Response> submit() {
         Response shedResponse = findShedResponse();
-        if (shedResponse == null) {
-            execute(this::runFirstTurn);
+        if (shedResponse != null) {
+            return CompletableFuture.completedFuture(shedResponse);
         }
-        return shedResponse == null ? reply : CompletableFuture.completedFuture(shedResponse);
+        CompletableFuture<Response> result =
+                request.hasReadBlock() ? reply.thenApply(this::locateUnsettledBlock) : reply;
+        execute(this::runFirstTurn);
+        return result;
+    }
+
+    /** A located block is durable, so the replica has its section or a root that covers it. */
+    private Response locateUnsettledBlock(Response response) {
+        if (!response.hasLocatedBlock()) {
+            return response;
+        }
+        LocatedBlock block = response.getLocatedBlock();
+        return response.toBuilder()
+                .setLocatedBlock(block.toBuilder()
+                        .setLocation(role.useReplica().getUnsettledBlocks().locateBlock(block.getLocation())))
+                .build();
     }
 
     final @Nullable Response findShedResponse() {

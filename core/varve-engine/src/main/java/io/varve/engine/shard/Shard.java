@@ -2,25 +2,26 @@ package io.varve.engine.shard;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.flow.AdmissionQueue;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ReplicationUpdate;
-import io.varve.engine.index.Index;
 import io.varve.engine.log.EpochId;
-import io.varve.engine.log.LogEntry;
-import io.varve.engine.log.LogPosition;
+import io.varve.engine.log.LegacyWalk;
 import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.Takeover;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.stream.StreamWriter;
 import io.varve.protocol.Failures;
-import io.varve.protocol.runtime.Cancellable;
-import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -41,33 +42,33 @@ public final class Shard {
     private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
     private static final ShardStatus NOT_LEADING = new ShardStatus(false, 0, 0, 0);
 
-    private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(20);
 
     /** Longer than the checkpoint interval of a quiet shard, so that a standby keeps its tail. */
     private static final long REPLICA_IDLE_NANOS = TimeUnit.SECONDS.toNanos(45);
 
     private final ShardContext context;
     private final ShardListener listener;
-    private final EventLoop eventLoop;
+    private final ShardLoop eventLoop;
+    private final UpdateBatcher updateBatcher;
     private final AdmissionQueue queue;
     private final ShardRole role = new Role();
     private final ShardLog log;
     private final LogReplica replica;
 
-    private volatile @Nullable Leader leader;
-    private @Nullable CompletableFuture<Leadership> takeover;
-    private @Nullable CompletableFuture<Void> drain;
+    private volatile LeadershipState state = new LeadershipState.Following();
     private long replicaUseCount;
     private boolean isDiscardScheduled;
 
     public Shard(ShardContext context, int shard, ShardListener listener) {
         this.context = context;
         this.listener = listener;
-        this.eventLoop = context.store().getEnvironment().newEventLoop();
+        this.eventLoop = new ShardLoop(context.store().getEnvironment().newEventLoop(), this::handleTaskError);
+        this.updateBatcher = new UpdateBatcher(eventLoop, listener);
         this.queue = new AdmissionQueue(context.store().getEnvironment(), eventLoop, 1);
         this.log = new ShardLog(context.store().newChild(eventLoop), shard);
-        this.replica = new LogReplica(log, context.indexCache());
+        this.replica = new LogReplica(log, context.streams(), context.indexCache());
     }
 
     /** Answers a validated request whose blocks are compressed, or reports {@code NOT_LEADER}. */
@@ -107,34 +108,40 @@ public final class Shard {
     /** Replaces the leader, unless its epoch number is above {@code suspectedEpoch}. Returns the leader afterwards. */
     public CompletableFuture<Leadership> takeOver(long suspectedEpoch) {
         return callOnLoop(() -> {
-            if (drain != null) {
-                return drain.thenCompose(ignored -> takeOver(suspectedEpoch));
+            if (state instanceof LeadershipState.Releasing releasing) {
+                return releasing.result().thenCompose(ignored -> takeOver(suspectedEpoch));
             }
-            if (leader != null) {
+            if (state instanceof LeadershipState.Leading) {
                 return CompletableFuture.completedFuture(describeLeadership(replica.getRoot()));
             }
-            return takeover == null ? startTakeover(suspectedEpoch) : takeover;
+            return state instanceof LeadershipState.TakingOver takingOver
+                    ? takingOver.result()
+                    : startTakeover(suspectedEpoch);
         });
     }
 
     /** Stops admitting requests, gives the writes in flight a bounded time to finish, and stops leading. */
     public CompletableFuture<Void> stepDown() {
         return callOnLoop(() -> {
-            if (takeover != null) {
-                return takeover.handle((leadership, error) -> stepDown()).thenCompose(Function.identity());
+            if (state instanceof LeadershipState.TakingOver takingOver) {
+                return takingOver
+                        .result()
+                        .handle((leadership, error) -> stepDown())
+                        .thenCompose(Function.identity());
             }
-            Leader current = leader;
-            if (current == null) {
-                return CompletableFuture.completedFuture(null);
+            if (state instanceof LeadershipState.Leading leading) {
+                return startRelease(leading.leader());
             }
-            return drain == null ? startDrain(current.getEpoch()) : drain;
+            return state instanceof LeadershipState.Releasing releasing
+                    ? releasing.result()
+                    : CompletableFuture.completedFuture(null);
         });
     }
 
     /** Stops leading if {@code epoch}, which some root has named, is above this process's own. */
     public void observeEpoch(long epoch) {
         eventLoop.execute(() -> {
-            Leader current = leader;
+            Leader current = state.leader();
             if (current != null && epoch > current.getEpoch().getStatus().epoch()) {
                 current.getEpoch().end("epoch " + epoch + " exists");
             }
@@ -143,7 +150,13 @@ public final class Shard {
 
     /** Applies an update from the leader's {@link ShardListener}. Updates may be lost, repeated or reordered. */
     public void applyUpdate(ByteString bytes) {
+        MemoryPool.Reservation reservation =
+                context.memoryPool().newReservation(MemoryPool.Stage.PRIORITY_REQUESTS, "");
+        if (!reservation.tryResize(bytes.size())) {
+            return;
+        }
         eventLoop.execute(() -> {
+            reservation.release();
             ReplicationUpdate update =
                     ObjectFormat.parseMessage("update of shard " + log.shard(), bytes, ReplicationUpdate.parser());
             recordReplicaUse();
@@ -157,23 +170,24 @@ public final class Shard {
     /** Returns the updates that a new standby needs: the root and the log after it. None if this process does not lead. */
     public CompletableFuture<Iterator<ByteString>> encodeLogTail() {
         return callOnLoop(() -> CompletableFuture.completedFuture(
-                leader == null ? Collections.emptyIterator() : replica.encodeUpdates()));
+                state.leader() == null ? Collections.emptyIterator() : replica.encodeUpdates()));
     }
 
-    /** Catches up from the store and loads the index pages that a leader needs first. */
+    /** Prepares a takeover: opens this process's stream, catches up unless the leader keeps it current, and loads the index pages that a leader needs first. */
     public CompletableFuture<Void> warmUp() {
-        return callOnLoop(() ->
-                replica.catchUp().thenCompose(ignored -> replica.getIndex().warmCache()));
+        context.streams().openWriter();
+        return callOnLoop(() -> (replica.isStreaming() ? CompletableFuture.completedFuture(null) : replica.catchUp())
+                .thenCompose(ignored -> replica.getIndex().warmCache()));
     }
 
     public ShardStatus getStatus() {
-        Leader current = leader;
+        Leader current = state.leader();
         return current == null ? NOT_LEADING : current.getEpoch().getStatus();
     }
 
     /** Reads the leader's statistics. The result is empty if this process does not lead. */
     public CompletableFuture<Optional<ShardStatistics>> readStatistics() {
-        return CompletableFuture.completedFuture(Optional.ofNullable(leader))
+        return CompletableFuture.completedFuture(Optional.ofNullable(state.leader()))
                 .thenComposeAsync(
                         current -> current.isEmpty()
                                 ? CompletableFuture.completedFuture(Optional.empty())
@@ -183,46 +197,84 @@ public final class Shard {
     }
 
     private CompletableFuture<Leadership> startTakeover(long suspectedEpoch) {
-        CompletableFuture<Leadership> result = new CompletableFuture<>();
-        takeover = result;
         ShardLog takeoverLog = log.newChild();
-        Cancellable timeout = eventLoop.schedule(TAKEOVER_TIMEOUT_NANOS, takeoverLog.store()::close);
-        CompletableFuture<Leadership> attempt = new Takeover(
-                        takeoverLog, replica, suspectedEpoch, context.nodeId(), context.nodeAddress())
+        CompletableFuture<Optional<StreamWriter>> attempt = new Takeover(
+                        takeoverLog,
+                        replica,
+                        context.streams(),
+                        suspectedEpoch,
+                        context.nodeId(),
+                        context.nodeAddress())
                 .run()
-                .thenCompose(isLeader -> isLeader ? startLeader() : CompletableFuture.completedFuture(null))
-                .thenApply(ignored -> describeLeadership(replica.getRoot()))
-                .whenComplete((leadership, error) -> {
-                    timeout.cancel();
-                    takeoverLog.store().close();
-                    takeover = null;
-                });
-        Futures.propagateResult(attempt, result);
+                .copy();
+        log.store().limitWriteDuration(attempt, ShardLayout.getRootKey(log.shard()), TAKEOVER_TIMEOUT);
+        CompletableFuture<Leadership> result = new CompletableFuture<>();
+        state = new LeadershipState.TakingOver(result);
+        Futures.propagateResult(
+                attempt.thenCompose(stream ->
+                                stream.map(this::startLeader).orElseGet(() -> CompletableFuture.completedFuture(null)))
+                        .thenApply(ignored -> describeLeadership(replica.getRoot()))
+                        .whenComplete((leadership, error) -> {
+                            takeoverLog.store().close();
+                            if (state instanceof LeadershipState.TakingOver) {
+                                state = new LeadershipState.Following();
+                            }
+                        }),
+                result);
         return result;
     }
 
-    private CompletableFuture<Void> startLeader() {
+    private CompletableFuture<Void> startLeader(StreamWriter stream) {
         Root root = replica.getRoot();
-        LogPosition start = replica.getEnd();
-        List<LogEntry.Seal> seals = replica.getSeals();
-        Index index = replica.takeIndex();
-        index.warmCache();
-        return index.read(ShardCounter.CLOCK::get).thenAccept(timeMillis -> {
-            Epoch epoch = new Epoch(log.newChild(), start, index, timeMillis, context.options(), new EpochListener());
-            epoch.recordSeals(seals);
-            leader = new Leader(epoch, root, context);
-            LOGGER.info("Shard {} entered epoch {} at log position {}", log.shard(), root.epoch(), start.sequence());
-            listener.onUpdate(log.encodeUpdate(root));
-        });
+        List<LegacyWalk.Seal> seals = replica.getLegacySeals();
+        EpochStart start = new EpochStart(
+                root,
+                replica.getEndPosition(),
+                replica.takeIndex(),
+                replica.getUnsettledBlocks().copy(),
+                stream);
+        start.index().warmCache();
+        if (log.shard() == 0) {
+            context.streams().scheduleFullCollection();
+        }
+        return start.index()
+                .read(ShardCounter.CLOCK::get)
+                .whenComplete((timeMillis, error) -> {
+                    // Without a release, each attempt on a shard with a damaged index would seal the stream of all
+                    // others.
+                    if (error != null) {
+                        stream.releaseUnusedEpoch(log.shard(), root.epoch().number(), start.position());
+                    }
+                })
+                .thenAccept(timeMillis -> {
+                    Epoch epoch = new Epoch(log, eventLoop, start, timeMillis, context.options(), new EpochListener());
+                    epoch.recordSeals(seals);
+                    state = new LeadershipState.Leading(new Leader(epoch, root, context));
+                    LOGGER.info(
+                            "Shard {} entered epoch {} at log position {}",
+                            log.shard(),
+                            root.epoch(),
+                            start.position());
+                    listener.onUpdate(log.encodeUpdate(root));
+                });
     }
 
-    private CompletableFuture<Void> startDrain(Epoch epoch) {
+    private CompletableFuture<Void> startRelease(Leader leader) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        drain = result;
+        state = new LeadershipState.Releasing(leader, result);
+        Epoch epoch = leader.getEpoch();
         eventLoop.schedule(DRAIN_TIMEOUT_NANOS, () -> epoch.end("the handover timed out"));
-        epoch.getWriter().cutSegment();
-        epoch.awaitDurable(Long.MAX_VALUE).thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);
+        epoch.release().thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);
         return result;
+    }
+
+    private void handleTaskError(RuntimeException error) {
+        Leader leader = state.leader();
+        if (leader == null) {
+            LOGGER.error("A task of shard {} failed unexpectedly", log.shard(), error);
+        } else {
+            leader.getEpoch().fail("a task", error);
+        }
     }
 
     private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {
@@ -244,7 +296,10 @@ public final class Shard {
         isDiscardScheduled = true;
         eventLoop.schedule(REPLICA_IDLE_NANOS, () -> {
             isDiscardScheduled = false;
-            if (leader == null && (useCount != replicaUseCount || takeover != null || !replica.tryDiscardTail())) {
+            if (state.leader() == null
+                    && (useCount != replicaUseCount
+                            || state instanceof LeadershipState.TakingOver
+                            || !replica.tryDiscardTail())) {
                 recordReplicaUse();
             }
         });
@@ -257,12 +312,12 @@ public final class Shard {
     private final class Role implements ShardRole {
         @Override
         public @Nullable Leader findActiveLeader() {
-            return drain == null ? leader : null;
+            return state instanceof LeadershipState.Leading leading ? leading.leader() : null;
         }
 
         @Override
         public @Nullable CompletableFuture<?> findTakeover() {
-            return takeover;
+            return state instanceof LeadershipState.TakingOver takingOver ? takingOver.result() : null;
         }
 
         @Override
@@ -281,9 +336,14 @@ public final class Shard {
     /** Keeps the local replica and the standby current, so that either can lead next without replaying the store. */
     private final class EpochListener implements Epoch.Listener {
         @Override
-        public void onSegmentDurable(LogEntry.Segment segment) {
-            replica.appendSegment(segment);
-            listener.onUpdate(ShardLog.encodeUpdate(segment));
+        public void onSectionDurable(LogSection section) {
+            replica.appendSection(section);
+            updateBatcher.addSection(section);
+        }
+
+        @Override
+        public void onProgress(LogSection progress) {
+            updateBatcher.addProgress(progress);
         }
 
         @Override
@@ -294,17 +354,13 @@ public final class Shard {
 
         @Override
         public void onEpochEnded(EpochId id) {
-            Leader ended = leader;
-            CompletableFuture<Void> finishedDrain = drain;
-            leader = null;
-            drain = null;
+            LeadershipState ended = state;
+            state = new LeadershipState.Following();
             recordReplicaUse();
-            if (ended != null) {
-                ended.close();
-            }
+            Optional.ofNullable(ended.leader()).ifPresent(Leader::close);
             listener.onLeadershipLost(id.number());
-            if (finishedDrain != null) {
-                finishedDrain.complete(null);
+            if (ended instanceof LeadershipState.Releasing releasing) {
+                releasing.result().complete(null);
             }
         }
     }

@@ -1,17 +1,45 @@
 package io.varve.engine.shard;
 
 import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.identity.StoredRoots;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.Streams;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** What the shards of one process share. {@code nodeId} and {@code nodeAddress} name it in the roots that it writes. */
+/**
+ * What the shards of one process share. {@code nodeId} and {@code nodeAddress} name it in the roots that it writes.
+ *
+ * @param neighborEndNanos until when the process's stream counts as carrying the small commits of light databases
+ */
 public record ShardContext(
         StoreClient store,
         IndexCache indexCache,
         EngineOptions options,
         String nodeId,
         String nodeAddress,
-        MemoryPool memoryPool) {
+        MemoryPool memoryPool,
+        Streams streams,
+        AtomicLong neighborEndNanos) {
+    /** Creates the context of a process, with its own log stream. */
+    public ShardContext(
+            StoreClient store,
+            IndexCache indexCache,
+            EngineOptions options,
+            String nodeId,
+            String nodeAddress,
+            MemoryPool memoryPool) {
+        this(
+                store,
+                indexCache,
+                options,
+                nodeId,
+                nodeAddress,
+                memoryPool,
+                new Streams(store, options.toStreamOptions(), new StoredRoots()),
+                new AtomicLong(store.getEnvironment().nanoTime()));
+    }
+
     /** Creates a context in which only each shard's own limits bound its memory. */
     public ShardContext(
             StoreClient store, IndexCache indexCache, EngineOptions options, String nodeId, String nodeAddress) {

@@ -3,7 +3,6 @@ package io.varve.engine.state;
 import com.google.protobuf.ByteString;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
-import io.varve.engine.log.LogWriter;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.BlockLocation;
 import java.util.ArrayList;
@@ -15,18 +14,27 @@ import java.util.List;
  */
 public final class Decision {
     private final IndexView view;
-    private final LogWriter writer;
+    private final long logPosition;
+    private final OpenPack openPack;
     private final WallTime wallTime;
     private final long shardTimeMillis;
     private final int stepBytes;
     private final List<ByteString> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
     private long inlineBytes;
+    private boolean closesPack;
     private int inlineChecksumSum;
 
-    public Decision(IndexView view, LogWriter writer, WallTime wallTime, long shardTimeMillis, int stepBytes) {
+    public Decision(
+            IndexView view,
+            long logPosition,
+            OpenPack openPack,
+            WallTime wallTime,
+            long shardTimeMillis,
+            int stepBytes) {
         this.view = view;
-        this.writer = writer;
+        this.logPosition = logPosition;
+        this.openPack = openPack;
         this.wallTime = wallTime;
         this.shardTimeMillis = shardTimeMillis;
         this.stepBytes = stepBytes;
@@ -44,7 +52,20 @@ public final class Decision {
 
     /** Returns the log position at which this decision is durable. */
     public long getLogPosition() {
-        return writer.getOpenPosition().sequence() + 1;
+        return logPosition;
+    }
+
+    public OpenPack getOpenPack() {
+        return openPack;
+    }
+
+    /** Has the open pack registered after this decision, so that later ones can release its blocks. */
+    public void closePack() {
+        closesPack = true;
+    }
+
+    public boolean closesPack() {
+        return closesPack;
     }
 
     public WallTime getWallTime() {
@@ -65,11 +86,11 @@ public final class Decision {
         return batch.getSize() >= stepBytes;
     }
 
-    /** Adds a block to this decision's segment. */
+    /** Adds a block to this decision's segment, and returns the location that it will have in its pack. */
     public BlockLocation addInlineBlock(ByteString block) {
         BlockLocation location = BlockLocation.newBuilder()
-                .setObject(writer.getOpenName())
-                .setOffset(writer.getOpenBlockOffset() + inlineBytes)
+                .setObject(openPack.name())
+                .setOffset(openPack.byteCount() + inlineBytes)
                 .setSize(block.size())
                 .setChecksum(ObjectFormat.computeChecksum(block))
                 .build();

@@ -7,7 +7,7 @@ import io.varve.engine.index.WriteBatch;
 
 /** The shard-wide counters. Each starts at zero and never decreases. The codes are part of the storage format. */
 public enum ShardCounter {
-    /** The shard clock, in milliseconds, when the last segment was cut. */
+    /** The shard clock, in milliseconds, at the last decision. */
     CLOCK(1),
     /** The lowest issue time, in milliseconds, for which a ledger miss proves that the request never ran (R8). */
     LEDGER_HORIZON(2),

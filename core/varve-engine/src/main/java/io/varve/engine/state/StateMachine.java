@@ -7,4 +7,7 @@ import java.util.function.Function;
 public interface StateMachine {
     /** Runs {@code decider} and applies its records. The future completes when they and all earlier ones are durable. */
     <T> CompletableFuture<T> decide(Function<Decision, T> decider);
+
+    /** Returns a future that completes when the store holds every pack that has been registered so far (S5). */
+    CompletableFuture<Void> settlePacks();
 }

@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
  * range of the body holds the checksum of that range.
  */
 public record ObjectFormat(long clusterId) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
     public static final int TRAILER_BYTES = 24;
     public static final int MAX_FOOTER_BYTES = 256 << 20;
 
@@ -128,10 +128,11 @@ public record ObjectFormat(long clusterId) {
             throw new CorruptObjectException(key, "is truncated or is not a Varve object");
         }
         int version = Short.toUnsignedInt(trailer.getShort(VERSION_OFFSET));
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new CorruptObjectException(
                     key,
-                    "has format version " + version + ", but this release reads only format version " + FORMAT_VERSION);
+                    "has format version " + version + ", but this release reads only format versions 1 to "
+                            + FORMAT_VERSION);
         }
         return trailer;
     }

@@ -5,18 +5,18 @@ public enum ObjectType {
     CLUSTER(1),
     NODE(2),
     ROOT(3),
+    /** Read only: a segment of format version 1. */
     SEGMENT(4),
     SEAL(5),
     INDEX(6),
     DATA(7),
 
-    // A release that knows one key a slot would seal only that key. These types make it refuse the log instead.
-
-    /** A segment whose next slot has several keys. */
+    /** Read only: a segment of format version 1 whose next slot has several keys. */
     MULTI_KEY_SEGMENT(8),
-
-    /** A root whose checkpoint is a slot with several keys. */
-    MULTI_KEY_ROOT(9);
+    /** Read only: a root of format version 1 whose checkpoint is a slot with several keys. */
+    MULTI_KEY_ROOT(9),
+    STREAM(10),
+    STREAM_SEGMENT(11);
 
     final int code;
 

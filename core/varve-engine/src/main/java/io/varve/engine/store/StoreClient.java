@@ -76,11 +76,17 @@ public final class StoreClient implements AutoCloseable {
 
     /** Reads an object's footer: in one request if it fits in the last {@code suffixSize} bytes, otherwise in two. */
     public CompletableFuture<Optional<Footer>> readFooter(String key, int suffixSize, Priority priority) {
+        return readCopyFooter(key, key, suffixSize, priority);
+    }
+
+    /** Like {@link #readFooter}, for a {@code key} that holds a copy of the object {@code originalKey}. */
+    public CompletableFuture<Optional<Footer>> readCopyFooter(
+            String key, String originalKey, int suffixSize, Priority priority) {
         return readObject(key, new ByteRange.Suffix(suffixSize), priority, suffix -> {
                     int requiredSize = ObjectFormat.getRequiredSuffixSize(key, suffix);
                     return requiredSize > suffixSize
-                            ? readFooter(key, requiredSize, priority)
-                            : CompletableFuture.completedFuture(Optional.of(format.decodeFooter(key, suffix)));
+                            ? readCopyFooter(key, originalKey, requiredSize, priority)
+                            : CompletableFuture.completedFuture(Optional.of(format.decodeFooter(originalKey, suffix)));
                 })
                 .thenCompose(footer -> footer.orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
     }

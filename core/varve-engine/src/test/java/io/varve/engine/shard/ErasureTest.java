@@ -21,17 +21,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -135,11 +131,11 @@ class ErasureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"log", "index", "data"})
+    @ValueSource(strings = {"log", "pack", "index", "data"})
     void staysPendingWhileDeletionsHang(String directory) {
         startShard(1, IndexOptions.DEFAULT);
         commitSecrets();
-        leader.connection.holdRequests("delete .*/" + directory + "/.*");
+        leader.connection.holdRequests("delete (.*/)?" + directory + "/.*");
         execute(fixture.newRequest().setDropDatabase(DropDatabase.newBuilder().setForce(true)));
         fixture.environment.runFor(ERASURE_TIMEOUT);
         assertThat(getStatus(ShardFixture.DATABASE).hasPendingPosition()).isTrue();
@@ -156,13 +152,7 @@ class ErasureTest {
      */
     @Test
     void erasesValuesInStoreOfFirstRelease() throws IOException {
-        Map<String, byte[]> objects = new HashMap<>();
-        try (ZipInputStream archive = new ZipInputStream(ErasureTest.class.getResourceAsStream("/erasure-0.1.0.zip"))) {
-            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-                objects.put(entry.getName(), archive.readAllBytes());
-            }
-        }
-        fixture = new ShardFixture(1, EngineOptions.DEFAULT, objects);
+        fixture = new ShardFixture(1, EngineOptions.DEFAULT, ShardFixture.readArchive("erasure-0.1.0.zip"));
         assertThat(List.of("deleted", "expired", "dropped"))
                 .noneMatch(name -> findObjects(SECRET + name).isEmpty());
         leader = fixture.startNode();
@@ -182,7 +172,7 @@ class ErasureTest {
     }
 
     @Test
-    void staysPendingWhileSegmentIsCorrupt() {
+    void staysPendingWhilePackIsCorrupt() {
         startShard(1, IndexOptions.DEFAULT);
         commitSecrets();
         String key = leader.locateFirstBlock();
@@ -198,7 +188,7 @@ class ErasureTest {
         fixture.replaceObject(key, intact);
         awaitErasure(ShardFixture.DATABASE, Load.IDLE);
 
-        assertThat(fixture.listKeys("log/")).doesNotContain(key);
+        assertThat(fixture.listKeys("pack/")).doesNotContain(key);
     }
 
     @Test
@@ -257,9 +247,9 @@ class ErasureTest {
                     .addBoundsBuilder()
                     .setLower(ByteString.copyFromUtf8(SECRET + "key"));
             executeWithNeighbor(upsert);
-            fixture.environment.runFor(Duration.ofSeconds(10));
+            fixture.environment.runFor(Duration.ofSeconds(index < 19 ? 10 : 0));
         }
-        assertThat(List.of("/log/", "/index/", "/data/"))
+        assertThat(List.of("log/", "/pack/", "/index/", "/data/"))
                 .allMatch(directory -> findObjects(SECRET).stream().anyMatch(key -> key.contains(directory)));
         Request.Builder removal = fixture.newCommit("replacement");
         removal.getCommitBuilder()
@@ -298,7 +288,7 @@ class ErasureTest {
         return transaction;
     }
 
-    /** Executes {@code request} in a segment that a block of another database retains. */
+    /** Executes {@code request} in a segment and a pack that it shares with another database. */
     private Response executeWithNeighbor(Request.Builder request) {
         startNeighborCommit();
         CompletableFuture<Response> reply = leader.shard.executeAsLeader(request.build());

@@ -4,7 +4,9 @@ import static io.varve.engine.shard.LedgerTest.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
@@ -24,7 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest {
-    private final ShardFixture fixture = new ShardFixture(2, EngineOptions.DEFAULT);
+    private final ShardFixture fixture =
+            new ShardFixture(2, EngineOptions.DEFAULT.withCheckpointInterval(Duration.ofSeconds(2)));
     private final VirtualEnvironment environment = fixture.environment;
     private final ShardFixture.TestNode leader = fixture.startLeaderWithDatabase();
 
@@ -40,14 +43,19 @@ class FailoverTest {
 
     @Test
     void segmentBeyondGapIsNeitherAcknowledgedNorKept() {
-        // Slot 0 records the takeover and slot 1 creates the database.
-        leader.connection.holdRequests("put .*/log/.*/0/2");
+        environment.runFor(Duration.ofMinutes(2));
+        leader.execute(
+                fixture.newRequest().setDatabase("other").setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        StreamLayout.SlotId last =
+                StreamLayout.parseSlotKey(fixture.listSlotKeys().get(0)).orElseThrow();
+        String keyBeyondGap = StreamLayout.getSlotKey(last.streamId(), last.slot() + 2);
+        leader.connection.holdRequests("put " + StreamLayout.getSlotKey(last.streamId(), last.slot() + 1) + "(-.)?");
         leader.shard.executeAsLeader(fixture.newCommit("held").build());
         environment.runFor(Duration.ofMillis(100));
         CompletableFuture<Response> beyondGap =
                 leader.shard.executeAsLeader(fixture.newCommit("beyond").build());
         environment.runFor(Duration.ofMillis(200));
-        assertThat(fixture.listKeys("log/")).anyMatch(key -> key.matches(".*/1-.*/0/3"));
+        assertThat(fixture.listSlotKeys()).contains(keyBeyondGap);
         assertThat(beyondGap).isNotDone();
 
         fixture.startLeader().execute(fixture.newCommit("a"));
@@ -55,7 +63,7 @@ class FailoverTest {
 
         assertFailure(environment.await(beyondGap), FailureCode.LEADERSHIP_LOST);
         environment.runFor(Duration.ofMinutes(3));
-        assertThat(fixture.listKeys("log/")).noneMatch(key -> key.matches(".*/1-.*/0/3"));
+        assertThat(fixture.listSlotKeys()).doesNotContain(keyBeyondGap);
         assertThat(leader.readTable(leader.readLatestVersion())).containsExactly("a");
     }
 
@@ -68,7 +76,7 @@ class FailoverTest {
         ShardFixture.TestNode successor = fixture.startLeader();
         IntStream.range(0, 50).forEach(index -> successor.execute(fixture.newCommit()));
         environment.runFor(Duration.ofMinutes(3));
-        assertThat(fixture.listKeys("log/")).hasSizeLessThan(10);
+        assertThat(fixture.listSlotKeys()).hasSizeLessThan(10);
 
         leader.connection.releaseRequests();
 
@@ -78,7 +86,7 @@ class FailoverTest {
 
     @Test
     void deposedLeaderDoesNotReportItsLatestVersion() {
-        // A maintenance write would meet the seal before the read meets the root.
+        // A maintenance write would meet the seal before the read meets the stream record.
         leader.connection.holdRequests("put .*");
         fixture.startLeader().execute(fixture.newCommit("a"));
 
@@ -94,17 +102,17 @@ class FailoverTest {
         CompletableFuture<Leadership> takeover = candidate.startTakeover();
         environment.runFor(Duration.ofSeconds(1));
         IntStream.range(0, 50).forEach(index -> leader.execute(fixture.newCommit()));
-        List<String> trimmedKeys = new ArrayList<>(fixture.listKeys("log/"));
-        // The first sweep starts up to a quarter of its interval late, and the takeover times out after 20 s.
-        environment.runUntil(() -> fixture.listKeys("log/").size() < 40, Duration.ofSeconds(17));
-        assertThat(fixture.listKeys("log/")).hasSizeLessThan(40);
-        trimmedKeys.removeAll(fixture.listKeys("log/"));
+        List<String> trimmedKeys = new ArrayList<>(fixture.listSlotKeys());
+        // The takeover times out after 20 s.
+        environment.runUntil(() -> fixture.listSlotKeys().size() < 40, Duration.ofSeconds(17));
+        assertThat(fixture.listSlotKeys()).hasSizeLessThan(40);
+        trimmedKeys.removeAll(fixture.listSlotKeys());
         assertThat(takeover).isNotDone();
 
         candidate.connection.releaseRequests();
         environment.await(takeover);
 
-        assertThat(fixture.listKeys("log/")).containsAnyElementsOf(trimmedKeys);
+        assertThat(fixture.listSlotKeys()).containsAnyElementsOf(trimmedKeys);
         assertThat(candidate.execute(fixture.newCommit("a")).getReceipt().getVersion())
                 .isEqualTo(51);
     }
@@ -154,11 +162,13 @@ class FailoverTest {
     @Test
     void corruptSegmentIsAnErrorAndNotTheEndOfTheLog() {
         leader.execute(fixture.newCommit("a"));
-        String key = fixture.listKeys("log/").stream()
-                .filter(candidate -> candidate.endsWith("/0/1"))
+        environment.runFor(Duration.ofMillis(200));
+        String key = fixture.listSlotKeys().stream()
+                .filter(candidate -> candidate.endsWith("/1"))
                 .findAny()
                 .orElseThrow();
         StoredObject object = fixture.store.get(key, ByteRange.all()).join().orElseThrow();
+        fixture.store.delete(List.of(key + "-1", key + "-2")).join();
         fixture.store.compareAndSwap(
                 key, object.token(), object.bytes().slice(0, object.bytes().remaining() - 1));
 

@@ -72,7 +72,7 @@ class FairShareTest {
 
     @Test
     void stalledLogShedsOnlyTheFloodAndBlocksNoRead() {
-        leader.connection.holdRequests("put .*/log/.*");
+        leader.connection.holdRequests("put log/.*");
         sendCommits(40, 15 << 10, SMALL_BYTES);
         sendCommits(12, 15 << 10, SMALL_BYTES);
 

@@ -27,16 +27,22 @@ class FsckTest {
     @Test
     void reportsEveryDeletedObjectAndEveryChangedByte() {
         leader.execute(fixture.newCommit("first", "second"));
-        fixture.environment.runFor(Duration.ofSeconds(60));
-        fixture.environment.await(leader.shard.stepDown());
+        TestNode successor = fixture.startLeader();
+        fixture.environment.runFor(Duration.ofSeconds(90));
+        leader.connection.holdRequests(".*");
+        successor.connection.holdRequests(".*");
+        fixture.environment.runFor(Duration.ofSeconds(1));
         FsckReport healthy = checkStore();
         assertThat(healthy.findings()).isEmpty();
         assertThat(healthy.blockCount()).isEqualTo(2);
         assertThat(healthy.garbageObjectCount()).isZero();
-        assertThat(healthy.objectCount()).isEqualTo(fixture.listKeys("").size());
+        List<String> keys = fixture.listPrefix("").stream()
+                .filter(key -> !key.equals("cluster"))
+                .toList();
+        assertThat(healthy.objectCount()).isEqualTo(keys.size());
 
         long missingBlockCount = 0;
-        for (String key : fixture.listKeys("")) {
+        for (String key : keys) {
             ByteString original = ByteString.copyFrom(fixture.readObject(key));
             fixture.store.delete(List.of(key)).join();
             FsckReport report = checkStore();
@@ -69,7 +75,7 @@ class FsckTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"get .*/index/.*", "get .*/log/.*", "list .*"})
+    @ValueSource(strings = {"get .*/index/.*", "get log/.*", "list .*"})
     void findsNothingWhenTheLeaderReclaimsObjectsDuringTheCheck(String heldRequests) {
         leader.execute(fixture.newCommit("first"));
         fixture.environment.runFor(Duration.ofSeconds(2));
@@ -100,7 +106,7 @@ class FsckTest {
         fixture.environment.runFor(Duration.ofSeconds(2));
         leader.execute(fixture.newRequest().setDropDatabase(DropDatabase.getDefaultInstance()));
         fixture.environment.runFor(Duration.ofSeconds(10));
-        assertThat(fixture.listKeys("log/")).doesNotContain(key);
+        assertThat(fixture.listKeys("pack/")).doesNotContain(key);
         assertThat(check).isNotDone();
         connection.releaseRequests();
 
@@ -111,7 +117,7 @@ class FsckTest {
         assertThat(report.isDamaged()).as(key).isTrue();
         assertThat(report.findings())
                 .singleElement()
-                .matches(finding -> finding.kind() == kind && finding.key().equals(key));
+                .matches(finding -> finding.kind() == kind && key.matches(finding.key() + "(-[12])?"));
     }
 
     private FsckReport checkStore() {

@@ -3,7 +3,7 @@ package io.varve.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
-import io.varve.engine.log.WritePolicy;
+import io.varve.engine.stream.WritePolicy;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.ExpireVersions;

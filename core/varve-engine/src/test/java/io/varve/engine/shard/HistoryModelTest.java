@@ -8,16 +8,19 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.identity.StoredRoots;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.index.IndexOptions;
 import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamOptions;
+import io.varve.engine.stream.Streams;
+import io.varve.engine.stream.WritePolicy;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
@@ -271,7 +274,8 @@ class HistoryModelTest {
 
     private void verifyStoredBlocks(Set<ByteString> expectedBlocks) {
         List<ByteString> storedBlocks = new ArrayList<>();
-        for (String key : Iterables.concat(fixture.listKeys("log/"), fixture.listKeys("data/"))) {
+        for (String key :
+                Iterables.concat(fixture.listSlotKeys(), fixture.listKeys("pack/"), fixture.listKeys("data/"))) {
             byte[] object = fixture.readObject(key);
             writtenBlocks.stream()
                     .filter(block -> Bytes.indexOf(object, block.toByteArray()) >= 0)
@@ -288,8 +292,10 @@ class HistoryModelTest {
                 .await(ClusterIdentity.read(fixture.store, fixture.environment))
                 .orElseThrow()
                 .format();
+        StoreClient client = new StoreClient(fixture.store, format, fixture.environment);
         LogReplica replica = new LogReplica(
-                new ShardLog(new StoreClient(fixture.store, format, fixture.environment), 0),
+                new ShardLog(client, 0),
+                new Streams(client, StreamOptions.READ_ONLY, new StoredRoots()),
                 new IndexCache(1 << 20, fixture.environment));
         assertThat(List.of(
                         Family.BLOCKS,

@@ -22,7 +22,6 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableDescriptor;
 import io.varve.protocol.v1.TagDescriptor;
 import io.varve.protocol.v1.Watch;
-import io.varve.storage.ByteRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,11 +137,7 @@ record HistoryVerifier(ShardFixture fixture, Function<Request.Builder, Response>
     private ByteString readBlock(ReadBlock.Builder read) {
         BlockLocation location =
                 reader.apply(newRequest().setReadBlock(read)).getLocatedBlock().getLocation();
-        return ByteString.copyFrom(fixture.store
-                .get("shards/0/" + location.getObject(), new ByteRange.Slice(location.getOffset(), location.getSize()))
-                .join()
-                .orElseThrow()
-                .bytes());
+        return fixture.readBlock(location);
     }
 
     private Request.Builder newRequest() {

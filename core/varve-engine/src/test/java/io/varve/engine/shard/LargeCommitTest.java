@@ -31,7 +31,8 @@ class LargeCommitTest {
 
     @AfterEach
     void verifySmallSegmentsAndIntactStore() {
-        assertThat(fixture.store.list("shards/0/log/", null).join().entries())
+        assertThat(fixture.store.list("log/", null).join().entries())
+                .isNotEmpty()
                 .allMatch(entry -> entry.size() < 512 << 10);
         environment.runFor(Duration.ofMinutes(4));
         assertThat(environment

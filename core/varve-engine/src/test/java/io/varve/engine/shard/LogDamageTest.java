@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Response;
-import io.varve.storage.ListPage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,6 +59,7 @@ class LogDamageTest {
     }
 
     private void assertLossIsRefused(List<String> lostKeys) {
+        fixture.environment.runFor(Duration.ofSeconds(1));
         List<byte[]> objects = lostKeys.stream().map(fixture::readObject).toList();
         fixture.store.delete(lostKeys).join();
         List<String> expectedKeys = listAllKeys();
@@ -96,9 +97,10 @@ class LogDamageTest {
         return keysByCommit;
     }
 
+    /** Omits the stream records, because each candidate creates its own. */
     private List<String> listAllKeys() {
-        return fixture.store.list("", null).join().entries().stream()
-                .map(ListPage.Entry::key)
+        return fixture.listPrefix("").stream()
+                .filter(key -> !key.startsWith(StreamLayout.RECORD_PREFIX))
                 .toList();
     }
 }

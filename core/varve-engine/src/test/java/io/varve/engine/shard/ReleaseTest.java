@@ -28,8 +28,8 @@ class ReleaseTest {
         truncation.getCommitBuilder().getChangesBuilder(0).setTruncate(true);
         leader.execute(truncation);
         fixture.environment.runFor(Duration.ofMinutes(2));
-        long indexBytes = listSizes("index/", List.of()).sum();
-        List<String> oldSegments = fixture.listKeys("log/");
+        long indexBytes = listSizes("shards/0/index/", List.of()).sum();
+        List<String> oldSegments = fixture.listSlotKeys();
 
         assertThat(leader.execute(fixture.newRequest()
                                 .setRestore(Restore.newBuilder().setVersion(10)))
@@ -54,6 +54,7 @@ class ReleaseTest {
     @Test
     void doesNotRepackCorruptObject() {
         leader.execute(fixture.newCommit("retained", "expired"));
+        fixture.environment.runFor(Duration.ofMinutes(1));
         String key = leader.locateFirstBlock();
         Request.Builder removal = fixture.newCommit();
         removal.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(2);
@@ -63,11 +64,11 @@ class ReleaseTest {
         leader.execute(fixture.newRequest()
                 .setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(2)));
         fixture.environment.runFor(Duration.ofMinutes(2));
-        assertThat(fixture.listKeys("log/")).contains(key);
+        assertThat(fixture.listKeys("pack/")).contains(key);
 
         flipFirstBit(key);
         fixture.environment.runFor(Duration.ofMinutes(2));
-        assertThat(fixture.listKeys("log/")).doesNotContain(key);
+        assertThat(fixture.listKeys("pack/")).doesNotContain(key);
         assertThat(leader.readTable(2)).containsExactly("retained");
     }
 
@@ -77,8 +78,8 @@ class ReleaseTest {
         fixture.replaceObject(key, bytes);
     }
 
-    private LongStream listSizes(String directory, List<String> excludedKeys) {
-        return fixture.store.list("shards/0/" + directory, null).join().entries().stream()
+    private LongStream listSizes(String prefix, List<String> excludedKeys) {
+        return fixture.store.list(prefix, null).join().entries().stream()
                 .filter(entry -> !excludedKeys.contains(entry.key()))
                 .mapToLong(ListPage.Entry::size);
     }

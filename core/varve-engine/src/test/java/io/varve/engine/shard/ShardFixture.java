@@ -8,9 +8,11 @@ import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Environment;
@@ -31,14 +33,18 @@ import io.varve.storage.ObjectStore;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.Testbed;
 import io.varve.testkit.VirtualEnvironment;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /** One shard on a memory store in virtual time, with any number of processes. */
 final class ShardFixture {
@@ -69,6 +75,17 @@ final class ShardFixture {
         this.format = environment
                 .await(ClusterIdentity.readOrCreate(store, environment, 1))
                 .format();
+    }
+
+    /** Returns the objects of the store in the zipped resource {@code name}. */
+    static Map<String, byte[]> readArchive(String name) throws IOException {
+        Map<String, byte[]> objects = new HashMap<>();
+        try (ZipInputStream archive = new ZipInputStream(ShardFixture.class.getResourceAsStream("/" + name))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                objects.put(entry.getName(), archive.readAllBytes());
+            }
+        }
+        return objects;
     }
 
     StoreConnection connectStore() {
@@ -117,12 +134,25 @@ final class ShardFixture {
         return request;
     }
 
+    ByteString readBlock(BlockLocation location) {
+        return environment.await(new BlockStore(new StoreClient(store, format, environment)).readBlock(0, location));
+    }
+
     Root readRoot() {
         return environment.await(new ShardLog(new StoreClient(store, format, environment), 0).readRoot());
     }
 
+    /** Lists a directory of shard 0. */
     List<String> listKeys(String directory) {
-        return store.list("shards/0/" + directory, null).join().entries().stream()
+        return listPrefix("shards/0/" + directory);
+    }
+
+    List<String> listSlotKeys() {
+        return listPrefix(StreamLayout.SLOT_PREFIX);
+    }
+
+    List<String> listPrefix(String prefix) {
+        return store.list(prefix, null).join().entries().stream()
                 .map(ListPage.Entry::key)
                 .toList();
     }
@@ -186,11 +216,12 @@ final class ShardFixture {
         String locateFirstBlock() {
             ReadBlock.Builder read =
                     ReadBlock.newBuilder().setTable(TABLE).setVersion(1).setBlockId(1);
-            return "shards/0/"
-                    + execute(newRequest().setReadBlock(read))
+            return ShardLayout.getObjectKey(
+                    0,
+                    execute(newRequest().setReadBlock(read))
                             .getLocatedBlock()
                             .getLocation()
-                            .getObject();
+                            .getObject());
         }
 
         List<String> readTable(long version) {

@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.GetSnapshot;
@@ -79,7 +80,7 @@ class SizeAndAgeTest {
         fixture.environment.runFor(Duration.ofMinutes(2));
         for (long version : List.of(1, versionCount / 3, versionCount)) {
             TestNode reader = startFixedLatencyNode();
-            // The root, two rounds of log slots beside the index pages, and the root again.
+            // The root, a listing and the slots beside the index pages, and the stream record.
             assertThat(countRoundTrips(() -> reader.readFromStore(newSnapshotRead(version))))
                     .isLessThanOrEqualTo(4);
 
@@ -98,7 +99,7 @@ class SizeAndAgeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 3", "30, 4", "250, 4", "500, 5"})
+    @CsvSource({"5, 4", "30, 4", "250, 4", "500, 5"})
     void coldReaderReplaysTheTailInFewRoundTrips(int segmentCount, int expectedRoundTrips) {
         TestNode leader = fixture.startLeaderWithDatabase();
         leader.execute(fixture.newCommit("block"));
@@ -114,12 +115,14 @@ class SizeAndAgeTest {
             assertThat(countRoundTrips(() -> reader.readFromStore(newSnapshotRead(version))))
                     .isEqualTo(expectedRoundTrips);
             // A fixed latency equals its own 95th percentile, so every read is hedged.
-            assertThat(reader.connection.getRequestCount()).isBetween(segmentCount, 2 * (segmentCount + 25));
+            assertThat(reader.connection.getRequestCount())
+                    .isBetween(segmentCount, 2 * (segmentCount + 20 * StreamLayout.KEYS_PER_SLOT));
         }
     }
 
     @Test
     void outdatedReaderSkipsToTheCheckpoint() {
+        ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT.withCheckpointInterval(Duration.ofSeconds(1)));
         TestNode leader = fixture.startLeaderWithDatabase();
         TestNode reader = fixture.startNode();
         assertThat(reader.readLatestVersion()).isZero();

@@ -26,8 +26,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest {
-    private final ShardFixture fixture =
-            new ShardFixture(3, EngineOptions.DEFAULT.withLedgerRetention(Duration.ofMinutes(10)));
+    private final ShardFixture fixture = new ShardFixture(
+            3,
+            EngineOptions.DEFAULT
+                    .withCheckpointInterval(Duration.ofSeconds(1))
+                    .withLedgerRetention(Duration.ofMinutes(10)));
     private final VirtualEnvironment environment = fixture.environment;
     private final ShardFixture.TestNode leader = fixture.startLeaderWithDatabase();
     private final TestTransaction transaction = new TestTransaction(fixture, leader);
@@ -105,6 +108,7 @@ class TransactionTest {
         List<StoreCost> fifths = IntStream.range(0, 5)
                 .mapToObj(fifth -> measureThousandBatches(1000 * fifth))
                 .toList();
+
         // A cost linear in the journal's length would give 3 here.
         assertThat(fifths.get(4).requestCount())
                 .isBetween(2000.0, 1.03 * fifths.get(1).requestCount());
@@ -123,10 +127,10 @@ class TransactionTest {
         Request commit = stageThousands(Limits.MAX_BLOCKS_PER_COMMIT / 1000).build();
         assertFailure(transaction.stageBatch(leader, 100, "surplus"), FailureCode.TRANSACTION_TOO_LARGE);
 
-        List<String> oldSegments = fixture.listKeys("log/");
+        List<String> oldSegments = fixture.listSlotKeys();
         CompletableFuture<Response> large = leader.shard.executeAsLeader(commit);
-        environment.runUntil(() -> !oldSegments.containsAll(fixture.listKeys("log/")), Duration.ofMillis(250));
-        assertThat(fixture.listKeys("log/"))
+        environment.runUntil(() -> !oldSegments.containsAll(fixture.listSlotKeys()), Duration.ofMillis(250));
+        assertThat(fixture.listSlotKeys())
                 .as("The first steps are written")
                 .anyMatch(key -> !oldSegments.contains(key));
         CompletableFuture<Response> resent = leader.shard.executeAsLeader(commit);
@@ -141,7 +145,8 @@ class TransactionTest {
                 .isEqualTo(large.join().getReceipt());
         assertThat(environment.await(sameDatabase).getReceipt().getFirstBlockId())
                 .isEqualTo(100_001);
-        assertThat(fixture.store.list("shards/0/log/", null).join().entries())
+        assertThat(fixture.store.list("log/", null).join().entries())
+                .isNotEmpty()
                 .allMatch(entry -> entry.size() < 1 << 20);
     }
 

@@ -43,7 +43,7 @@ class UploadReclamationTest {
     @Test
     void successorSweepsAGenerationWhoseUseWasNeverRecorded() {
         environment.runFor(Duration.ofMinutes(5));
-        leader.connection.holdRequests("put .*/log/.*");
+        leader.connection.holdRequests("put log/.*");
         leader.uploadBlocks(fixture.newCommit("a"));
         fixture.startLeader();
         environment.runFor(Duration.ofMinutes(2));

@@ -26,6 +26,9 @@ final class ShardController {
     private static final long TAKEOVER_BACKOFF_MILLIS = 1000;
     private static final long MAX_TAKEOVER_BACKOFF_MILLIS = 8000;
 
+    /** A seal also ends the epochs that nobody takes over. Their leader takes them again once the candidates have had time. */
+    private static final long LOSS_BACKOFF_MILLIS = 200;
+
     /** On a slow link, the target gets the last updates sooner from the store. */
     private static final long LAST_UPDATE_TIMEOUT_MILLIS = 50;
 
@@ -47,6 +50,7 @@ final class ShardController {
     private final Shard shard;
     private final ShardRoute route;
     private final Backoff takeoverBackoff;
+    private final Backoff lossBackoff;
 
     private volatile long lastUpdateMillis;
     private State state = State.NOT_LEADING;
@@ -85,6 +89,7 @@ final class ShardController {
         feed = new StandbyFeed(loop, standbyChannel, index);
         this.index = index;
         succession = new Succession(List.of(), view, membership);
+        lossBackoff = new Backoff(loop, LOSS_BACKOFF_MILLIS, MAX_TAKEOVER_BACKOFF_MILLIS);
         takeoverBackoff = new Backoff(loop, TAKEOVER_BACKOFF_MILLIS, MAX_TAKEOVER_BACKOFF_MILLIS);
         appliedEntry = view.getLeader(index);
         leader = view.getLeader(index);
@@ -162,6 +167,9 @@ final class ShardController {
             return;
         }
         shard.observeEpoch(leader.getEpoch());
+        if (previous.getEpoch() != releasedEpoch && view.isSelf(previous.getNode())) {
+            takeoverBackoff.recordFailure();
+        }
         if (previous.getEpoch() != releasedEpoch
                 && (view.isSelf(previous.getNode())
                         || membership.isUnresponsive(leader.getNode().getId()))) {
@@ -173,7 +181,8 @@ final class ShardController {
     private void recordLoss() {
         if (state == State.LEADING) {
             lossCount++;
-            takeoverBackoff.recordFailure();
+            // In a partition, the other candidates of an established leader may need longer to suspect it.
+            (membership.isPartitionPossible() && isEpochEstablished() ? takeoverBackoff : lossBackoff).recordFailure();
             setState(State.NOT_LEADING);
         }
     }
@@ -241,7 +250,7 @@ final class ShardController {
         } else {
             failureMillis = Long.MAX_VALUE;
         }
-        if (isDue && takeoverBackoff.hasElapsed()) {
+        if (isDue && takeoverBackoff.hasElapsed() && lossBackoff.hasElapsed()) {
             failoverCount += leader.getEpoch() == 0 ? 0 : 1;
             takeOver(leader.getEpoch());
         }

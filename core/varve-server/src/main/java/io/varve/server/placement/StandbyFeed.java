@@ -19,8 +19,6 @@ final class StandbyFeed {
     /** Leaves the channel's capacity to the current updates of all shards. */
     private static final int TAIL_BATCH_BYTES = 256 << 10;
 
-    private static final long BUSY_MILLIS = 150;
-
     private final ControlLoop loop;
     private final StandbyChannel channel;
     private final int shardIndex;
@@ -28,7 +26,6 @@ final class StandbyFeed {
 
     // Written on the shard's event loop.
     private final Map<String, CompletableFuture<Void>> lastUpdates = new ConcurrentHashMap<>();
-    private volatile long busyUntilMillis;
 
     StandbyFeed(ControlLoop loop, StandbyChannel channel, int shardIndex) {
         this.loop = loop;
@@ -53,17 +50,11 @@ final class StandbyFeed {
         for (NodeDescriptor standby : standbys) {
             lastUpdates.put(standby.getId(), channel.sendUpdate(standby, shardIndex, update));
         }
-        busyUntilMillis = loop.getUptimeMillis() + BUSY_MILLIS;
     }
 
     /** Waits until {@code standby}, which receives updates in order, has answered the last one. Thread-safe. */
     CompletableFuture<Void> awaitLastUpdate(NodeDescriptor standby) {
         return lastUpdates.getOrDefault(standby.getId(), CompletableFuture.completedFuture(null));
-    }
-
-    /** Returns whether the shard has just written a segment. */
-    boolean isBusy() {
-        return loop.getUptimeMillis() < busyUntilMillis;
     }
 
     private void sendTail(NodeDescriptor standby, Iterator<ByteString> tail) {

@@ -8,6 +8,7 @@ import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.flow.WorkerQueue;
 import io.varve.engine.flow.WriteWindow;
 import io.varve.engine.shard.ShardContext;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
@@ -37,6 +38,7 @@ public final class RequestRouter {
     private final StoreFailureReporter storeFailureReporter;
     private final BlockStore blockStore;
     private final WriteWindow uploadWindow;
+    private final Streams streams;
     private final BlockReader blockReader;
     private final FrameConverter frameConverter;
     private final long inlineCommitBytes;
@@ -59,6 +61,7 @@ public final class RequestRouter {
         uploadWindow = new WriteWindow(MIN_UPLOAD_WINDOW_BYTES, environment);
         blockReader = new BlockReader(blockStore, blockCacheBytes, memoryPool);
         frameConverter = new FrameConverter(workerQueue, memoryPool);
+        streams = context.streams();
         inlineCommitBytes = context.options().inlineCommitBytes();
     }
 
@@ -217,7 +220,9 @@ public final class RequestRouter {
                 .submitWrite(
                         request.getDatabase(),
                         timeoutNanos,
-                        uploadWindow,
+                        streams.findSaturatedWindow()
+                                .filter(window -> fitsInline(request))
+                                .orElse(uploadWindow),
                         request.getSerializedSize(),
                         () -> blockStore.uploadBlocks(route.getIndex(), generation, request))
                 .handle((uploaded, error) -> error == null

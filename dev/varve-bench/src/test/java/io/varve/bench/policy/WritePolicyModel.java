@@ -1,14 +1,13 @@
 package io.varve.bench.policy;
 
 import com.google.protobuf.ByteString;
-import io.varve.engine.log.EpochId;
-import io.varve.engine.log.LogEntry;
-import io.varve.engine.log.LogPosition;
+import io.varve.engine.format.LogSection;
 import io.varve.engine.log.LogWriter;
-import io.varve.engine.log.ShardLog;
-import io.varve.engine.log.WritePolicy;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamChannel;
+import io.varve.engine.stream.StreamWriter;
+import io.varve.engine.stream.WritePolicy;
 import io.varve.protocol.Requests;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
@@ -17,13 +16,13 @@ import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /**
  * Runs the real log writer and hedge policy in virtual time, which isolates the policy from CPU time and noise.
  *
- * <p>Arguments: POLICY PROFILE MULTIPLIER CONDITION RATE DATABASES LOGS BLOCK_BYTES [SECONDS]
+ * <p>Arguments: POLICY PROFILE MULTIPLIER CONDITION RATE DATABASES SHARDS BLOCK_BYTES [SECONDS]
  */
 public final class WritePolicyModel implements LogWriter.Listener {
     private static final ByteString RECORDS = ByteString.copyFrom(new byte[450]);
@@ -54,22 +53,19 @@ public final class WritePolicyModel implements LogWriter.Listener {
         model.printFigures(Duration.ofSeconds(arguments.length > 8 ? Long.parseLong(arguments[8]) : 21));
     }
 
-    private void startLogs(WritePolicy policy, double rate, int databaseCount, int logCount) {
-        double[] weights = new double[logCount];
+    private void startLogs(WritePolicy policy, double rate, int databaseCount, int shardCount) {
+        double[] weights = new double[shardCount];
         for (int rank = 0; rank < databaseCount; rank++) {
-            weights[logCount >= databaseCount ? rank : Requests.getShard("tenant-" + rank, logCount)] +=
+            weights[shardCount >= databaseCount ? rank : Requests.getShard("tenant-" + rank, shardCount)] +=
                     Math.pow(rank + 1, -ZIPF_EXPONENT);
         }
         double totalWeight = Arrays.stream(weights).sum();
-        List<StoreClient> nodes = Stream.generate(() -> new StoreClient(store, new ObjectFormat(1), environment))
-                .limit(NODE_COUNT)
+        List<StreamWriter> streams = IntStream.range(0, NODE_COUNT)
+                .mapToObj(index ->
+                        new StreamWriter(new StoreClient(store, new ObjectFormat(1), environment), index, policy))
                 .toList();
-        for (int index = 0; index < logCount; index++) {
-            LogWriter writer = new LogWriter(
-                    new ShardLog(nodes.get(index % NODE_COUNT), index),
-                    new LogPosition(new EpochId(1, 1), 0, 0),
-                    policy,
-                    this);
+        for (int index = 0; index < shardCount; index++) {
+            LogWriter writer = new LogWriter(streams.get(index % NODE_COUNT), index, 1, 0, environment, this);
             if (weights[index] > 0) {
                 scheduleCommit(writer, 1e9 * totalWeight / (rate * weights[index]));
             }
@@ -80,8 +76,8 @@ public final class WritePolicyModel implements LogWriter.Listener {
         environment.schedule((long) (meanGapNanos * environment.getRandom().nextExponential()), () -> {
             long startNanos = environment.nanoTime();
             referenceNanos.recordValue(store.sampleNanos(Operation.PUT, 4096));
-            writer.append(RECORDS, List.of(block));
-            writer.awaitDurable(writer.getAppendedSequence())
+            writer.appendDecision(RECORDS, new StreamChannel.InlineBlocks(List.of(block), 0, 1, 0));
+            writer.awaitDurable(writer.getAppendedPosition())
                     .thenRun(() -> commitNanos.recordValue(environment.nanoTime() - startNanos));
             scheduleCommit(writer, meanGapNanos);
         });
@@ -108,12 +104,7 @@ public final class WritePolicyModel implements LogWriter.Listener {
     }
 
     @Override
-    public ByteString finishSegment(LogPosition position, List<ByteString> blocks) {
-        return ByteString.EMPTY;
-    }
-
-    @Override
-    public void onDurable(LogEntry.Segment segment) {}
+    public void onDurable(LogSection section) {}
 
     @Override
     public void onWriteFailed(String reason) {

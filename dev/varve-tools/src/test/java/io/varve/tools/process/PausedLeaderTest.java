@@ -31,7 +31,7 @@ class PausedLeaderTest extends ClusterFixture {
             ServerProcess oldLeader = findLeader();
             Function<Request.Builder, CompletableFuture<Response>> send = request -> transport.send(
                     oldLeader.getAddress(), request.setDatabase(DATABASE).build(), TIMEOUT.toNanos());
-            // Commits without blocks leave nothing that keeps their segments from being trimmed.
+
             List<String> earlierKeys = listLog(store);
             long staleVersion = send.apply(createCommit(Commit.newBuilder()))
                     .join()
@@ -87,7 +87,7 @@ class PausedLeaderTest extends ClusterFixture {
     }
 
     private static List<String> listLog(ObjectStore store) {
-        return store.list("shards/0/log/", null).join().entries().stream()
+        return store.list("log/", null).join().entries().stream()
                 .map(entry -> entry.key())
                 .toList();
     }

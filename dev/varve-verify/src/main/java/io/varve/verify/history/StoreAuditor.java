@@ -68,7 +68,7 @@ public final class StoreAuditor {
                         page -> {
                             List<String> keys = page.entries().stream()
                                     .map(ListPage.Entry::key)
-                                    .filter(key -> key.contains("/data/"))
+                                    .filter(key -> key.contains("/data/") || key.contains("/pack/"))
                                     .toList();
                             return keys.isEmpty() && page.continuation() != null
                                     ? listBlockObjects(page.continuation())

@@ -1,5 +1,6 @@
 package io.varve.verify.simulation;
 
+import com.google.common.collect.ImmutableSet;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.simulator.FaultKind;
@@ -36,6 +37,8 @@ import java.util.function.UnaryOperator;
  */
 final class FaultScheduler {
     private static final int RECOVERY_SECONDS = 6;
+    private static final ImmutableSet<KeyClass> LOG_KEY_CLASSES =
+            ImmutableSet.of(KeyClass.LOG, KeyClass.STREAMS, KeyClass.ROOT);
 
     /** A fault of one process. */
     private enum ProcessFault {
@@ -225,10 +228,12 @@ final class FaultScheduler {
     private void startFaultOnTakeover(ProcessFault kind) {
         storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.LOG), segment -> {
             startProcessFault(ProcessFault.PARTITION_FROM_NODES, segment.sender());
-            String shardPrefix = StoreInvariants.getShardPrefix(segment.key());
+
             storeFaults.addTrigger(
                     request -> request.sender() != segment.sender()
-                            && request.key().startsWith(shardPrefix)
+                            && LOG_KEY_CLASSES.contains(request.keyClass())
+                            && (request.keyClass() != KeyClass.LOG
+                                    || request.key().startsWith(StoreInvariants.getShardPrefix(segment.key())))
                             && sampler.drawBoolean(request.operation() == Operation.PUT ? 0.3 : 0.02),
                     request -> startProcessFault(kind, request.sender()));
         });
@@ -271,8 +276,8 @@ final class FaultScheduler {
                 scheduleEnd(
                         description,
                         partitionFromNodes(process),
-                        delayStoreRequests(request -> request.sender() == process
-                                && (request.keyClass() == KeyClass.LOG || request.keyClass() == KeyClass.ROOT)));
+                        delayStoreRequests(request ->
+                                request.sender() == process && LOG_KEY_CLASSES.contains(request.keyClass())));
             case ONE_WAY_PARTITION -> {
                 // Either connections cannot be opened in one direction, or packets are lost in one direction.
                 boolean includesResponses = sampler.drawBoolean(0.5);
@@ -309,7 +314,8 @@ final class FaultScheduler {
     }
 
     private KeyClass chooseKeyClass() {
-        return sampler.chooseValue(KeyClass.LOG, KeyClass.ROOT, KeyClass.INDEX, KeyClass.DATA);
+        return sampler.chooseValue(
+                KeyClass.LOG, KeyClass.ROOT, KeyClass.INDEX, KeyClass.DATA, KeyClass.PACK, KeyClass.STREAMS);
     }
 
     private void scheduleEnd(String description, Cancellable... faults) {

@@ -1,8 +1,8 @@
 package io.varve.verify.simulation;
 
 import io.varve.engine.index.IndexOptions;
-import io.varve.engine.log.WritePolicy;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.engine.stream.WritePolicy;
 import io.varve.server.NodeOptions;
 import io.varve.server.placement.PlacementOptions;
 import io.varve.simulator.LatencyModel;
@@ -39,7 +39,7 @@ record SimulationSettings(
                 .withIndex(sampler.chooseValue(
                         IndexOptions.TINY, new IndexOptions(1024, 16 << 10, 3), IndexOptions.DEFAULT));
         NodeOptions nodeOptions = NodeOptions.builder()
-                .shardCount(sampler.chooseValue(1, 1, 2, 3))
+                .shardCount(sampler.chooseValue(1, 2, 3, 6))
                 .engineOptions(engineOptions)
                 .indexCacheBytes(sampler.chooseValue(16 << 10, 128 << 10, 16 << 20, 16 << 20))
                 // Caffeine's eviction is randomized, so the block cache holds either nothing or everything.

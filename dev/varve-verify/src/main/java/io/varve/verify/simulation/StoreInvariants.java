@@ -1,16 +1,12 @@
 package io.varve.verify.simulation;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.RootFooter;
-import io.varve.engine.format.StoredEpoch;
 import io.varve.engine.index.IndexWriter;
-import io.varve.engine.log.EpochId;
-import io.varve.engine.log.LogPosition;
-import io.varve.engine.log.ShardLayout;
 import io.varve.engine.store.Footer;
 import io.varve.engine.store.ObjectFormat;
-import io.varve.engine.store.ObjectType;
 import io.varve.simulator.KeyClass;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
@@ -20,7 +16,6 @@ import io.varve.testkit.Trace;
 import io.varve.testkit.VirtualStore;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -31,6 +26,7 @@ import java.util.Set;
 final class StoreInvariants implements VirtualStore.Observer {
     private final MemoryObjectStore objects;
     private final Trace trace;
+    private final StreamInvariants streams;
     private final Set<String> rootTokens = new HashSet<>();
     private final Map<String, PublishedRoot> rootsByShardPrefix = new HashMap<>();
 
@@ -39,12 +35,14 @@ final class StoreInvariants implements VirtualStore.Observer {
     StoreInvariants(MemoryObjectStore objects, Trace trace) {
         this.objects = objects;
         this.trace = trace;
+        this.streams = new StreamInvariants(trace);
     }
 
     @Override
     public void checkWrite(String key, StoredObject object) {
         KeyClass keyClass = KeyClass.classifyKey(key);
         trace.countEvent("written", keyClass);
+        streams.checkWrite(key, object);
         if (keyClass != KeyClass.ROOT) {
             return;
         }
@@ -61,6 +59,7 @@ final class StoreInvariants implements VirtualStore.Observer {
         }
         trace.countEvent("deleted", KeyClass.classifyKey(key));
         trace.recordEvent(key.hashCode(), () -> "store: deleted " + key);
+        streams.checkDeletion(key);
         String prefix = getShardPrefix(key);
         PublishedRoot root = rootsByShardPrefix.get(prefix);
         if (root != null && root.files().contains(key.substring(prefix.length()))) {
@@ -86,59 +85,18 @@ final class StoreInvariants implements VirtualStore.Observer {
         if (epochIncrease < 0
                 || (epochIncrease == 0
                         && !footer.getEpoch().equals(previous.footer().getEpoch()))
-                || footer.getCheckpoint().getSequence()
-                        < previous.footer().getCheckpoint().getSequence()) {
+                || StreamInvariants.getCheckpoint(footer) < StreamInvariants.getCheckpoint(previous.footer())) {
             trace.addViolation(
                     "ROOT_REGRESSION",
                     "'%s' changed from %s to %s (R7)"
                             .formatted(key, Message.formatProto(previous.footer()), Message.formatProto(footer)));
         }
-        if (epochIncrease > 0 && !isEpochOnChain(prefix, footer)) {
-            trace.addViolation(
-                    "FALSE_EPOCH",
-                    "No seal after the checkpoint names the epoch of " + Message.formatProto(footer) + " (R6)");
-        }
+        streams.checkRoot(Integer.parseInt(Splitter.on('/').splitToList(key).get(1)), footer);
         trace.addCount(epochIncrease > 0 ? "engine.takeovers" : "engine.checkpoints", 1);
         trace.addCount("engine.runs_merged_or_trimmed", Math.max(0, previous.runCount() - root.runCount()));
     }
 
-    private boolean isEpochOnChain(String prefix, RootFooter root) {
-        StoredEpoch epoch = root.getCheckpoint().getEpoch();
-        long slot = root.getCheckpoint().getSlot();
-        int keyCount = root.getCheckpoint().getExtraKeyCount() + 1;
-        while (!epoch.equals(root.getEpoch())) {
-            List<Footer> footers = readSlot(
-                    prefix, new LogPosition(new EpochId(epoch.getNumber(), epoch.getSuffix()), slot++, 0, keyCount));
-            List<Footer> segments = footers.stream()
-                    .filter(footer -> footer.type() != ObjectType.SEAL)
-                    .toList();
-            if (!segments.isEmpty()) {
-                Footer segment = segments.get(0);
-                keyCount = segment.type() == ObjectType.MULTI_KEY_SEGMENT
-                        ? segment.bytes().byteAt(1)
-                        : 1;
-                trace.addCount("engine.partly_sealed_segments", segments.size() < footers.size() ? 1 : 0);
-            } else if (footers.size() == keyCount) {
-                trace.addCount("engine.multi_key_seals", keyCount > 1 ? 1 : 0);
-                epoch = footers.get(0).parse(ObjectType.SEAL, StoredEpoch.parser());
-                slot = 0;
-                keyCount = 1;
-            } else {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private List<Footer> readSlot(String prefix, LogPosition position) {
-        return ShardLayout.getCopyNames(position).stream()
-                .map(name -> prefix + name)
-                .flatMap(key ->
-                        objects.get(key, ByteRange.all()).join().map(object -> decodeFooter(key, object)).stream())
-                .toList();
-    }
-
-    private static Footer decodeFooter(String key, StoredObject object) {
+    static Footer decodeFooter(String key, StoredObject object) {
         return ObjectFormat.detectFormat(key, object).decodeFooter(key, object);
     }
 

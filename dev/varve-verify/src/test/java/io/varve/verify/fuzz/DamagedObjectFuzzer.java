@@ -14,8 +14,8 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 
 /**
- * Overwrites or truncates one stored object. Every read must give its correct answer or name that object, and the other
- * shard must be unaffected. The input is the object's index, an offset from its end, a mode and the bytes to write.
+ * Overwrites or truncates one stored object. Every read must give its correct answer or name that object, and damage to one
+ * shard must not affect the other. The input is the object's index, an offset from its end, a mode and the bytes to write.
  */
 public final class DamagedObjectFuzzer {
     private static final int HEADER_BYTES = 4;
@@ -50,7 +50,7 @@ public final class DamagedObjectFuzzer {
             Response actual = cluster.environment.await(node.handle(request));
             if (actual.hasFailure()) {
                 assertThat(actual.getFailure().getMessage()).contains("'" + key + "'");
-                assertThat(key).startsWith("shards/" + Requests.getShard(request, 2) + "/");
+                assertThat(key).matches("(log|streams|shards/" + Requests.getShard(request, 2) + ")/.*");
             } else {
                 assertThat(actual.toBuilder().clearLeaderAddress().build()).isEqualTo(expected);
             }

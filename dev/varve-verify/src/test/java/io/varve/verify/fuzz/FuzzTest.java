@@ -28,7 +28,7 @@ class FuzzTest {
 
     @Test
     void sampleHasEveryKindOfKey() {
-        for (String part : List.of("cluster", "nodes/", "/root", "/log/0-", "/log/1-", "/index/", "/data/")) {
+        for (String part : List.of("cluster", "nodes/", "/root", "log/", "streams/", "/pack/", "/index/", "/data/")) {
             assertThat(SampleStore.INSTANCE.objects.keySet()).anyMatch(key -> key.contains(part));
         }
     }

@@ -6,42 +6,26 @@ import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.engine.fsck.Fsck;
 import io.varve.protocol.runtime.Cancellable;
-import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
-import io.varve.storage.ByteRange;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.StoreRequest;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Slots with several keys, on a store that refuses overlapping writes to one key. */
+/** Slots with several keys, of which a leader can write only some. */
 final class MultiKeySlotTest extends ScenarioTestBase {
+    /** S1. */
     @Test
-    void slotsHaveOneKeyWithoutConflicts() {
-        for (int index = 0; index < 50; index++) {
-            commitFiller();
-            assertThat(listKeys("log/")).noneMatch(MultiKeySlotTest::isExtraKey);
-        }
-    }
-
-    /** R3, R14. */
-    @Test
-    void segmentInExtraKeySurvivesSealInFirstKey() {
-        SimulatedProcess leader = enableExtraKeys();
+    void segmentInExtraKeySurvivesFailover() {
+        SimulatedProcess leader = findLeader();
         failStoreRequests(request ->
                 request.sender() == leader && (isFirstKeyWrite(request) || request.isWriteOf(KeyClass.ROOT)));
-        // The standby then takes the segment's slot for the end of the log.
         dropMessages(message -> message.request().getPeer().hasStandbyUpdate());
         await(newCommit(database, "a").commitAsync());
 
         leader.kill();
         await(newCommit(database, "b").commitAsync());
 
-        assertThat(getCount("engine.partly_sealed_segments")).isPositive();
         advanceAndTrimLog(database);
         restartCluster();
         assertThat(readTable()).containsExactly("a", "b");
@@ -50,14 +34,16 @@ final class MultiKeySlotTest extends ScenarioTestBase {
                 .isEmpty();
     }
 
-    /** R4. */
+    /** S3. */
     @Test
     void deposedLeaderMeetsSealInEveryKey() {
-        SimulatedProcess leader = enableExtraKeys();
+        SimulatedProcess leader = findLeader();
         connectOnlyWorker(leader);
         // Only a seal in an extra key can tell the leader about its successor.
-        failStoreRequests(request ->
-                request.sender() == leader && (isFirstKeyWrite(request) || request.keyClass() == KeyClass.ROOT));
+        failStoreRequests(request -> request.sender() == leader
+                && (isFirstKeyWrite(request)
+                        || request.keyClass() == KeyClass.ROOT
+                        || request.keyClass() == KeyClass.STREAMS));
         Cancellable outage =
                 failStoreRequests(request -> request.sender() == leader && request.keyClass() == KeyClass.LOG);
         CompletableFuture<CommitResult> commit = newCommit(database, "late").commitAsync();
@@ -74,51 +60,6 @@ final class MultiKeySlotTest extends ScenarioTestBase {
         storeFaults.clear();
         await(commit);
         assertThat(readTable()).containsExactly("early", "late");
-    }
-
-    /** R14. */
-    @Test
-    void oneCopyOfBlockRemainsUntilItsDatabaseIsDropped() {
-        enableExtraKeys();
-        await(newCommit(database, "unique").commitAsync());
-        waitUntil(() -> countCopies("unique") == 2);
-
-        runSeconds(5);
-        assertThat(countCopies("unique")).isOne();
-        assertThat(readTable()).containsExactly("unique");
-
-        await(newClient("operator").build().forceDropDatabaseAsync(DATABASE));
-        waitUntil(() -> countCopies("unique") == 0);
-    }
-
-    /** Returns the leader, once it has observed enough conflicts. */
-    private SimulatedProcess enableExtraKeys() {
-        SimulatedProcess leader = findLeader();
-        storeFaults.addRule(FaultKind.OVERLAP_CONFLICT, () -> Duration.ZERO, StoreRequest::isOverlapping);
-        IntStream.range(0, 30).forEach(index -> commitFiller());
-        assertThat(listKeys("log/")).anyMatch(MultiKeySlotTest::isExtraKey);
-        return leader;
-    }
-
-    private void commitFiller() {
-        await(database.newCommit()
-                .setTableMetadata("filler", encodeText("metadata"))
-                .commitAsync());
-    }
-
-    private long countCopies(String text) {
-        return listKeys("log/").stream()
-                .map(key -> cluster.getStore()
-                        .getObjects()
-                        .get(key, ByteRange.all())
-                        .join()
-                        .orElseThrow())
-                .filter(object -> containsText(object.bytes(), text))
-                .count();
-    }
-
-    private static boolean containsText(ByteBuffer bytes, String text) {
-        return StandardCharsets.ISO_8859_1.decode(bytes.duplicate()).toString().contains(text);
     }
 
     private static boolean isFirstKeyWrite(StoreRequest request) {

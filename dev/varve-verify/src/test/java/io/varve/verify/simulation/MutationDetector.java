@@ -10,10 +10,11 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the scenario tests and the simulation inside the class loader of one {@link RuleMutation}. */
 public final class MutationDetector {
-    private static final List<Class<? extends ScenarioTestBase>> SCENARIO_CLASSES = List.of(
+    private static final List<Class<? extends Scenario>> SCENARIO_CLASSES = List.of(
             PublicFailureTest.class,
             RuleScenarioTest.class,
             MultiKeySlotTest.class,
+            StreamScenarioTest.class,
             JobOutcomeTest.class,
             RetentionScenarioTest.class);
 
@@ -22,11 +23,11 @@ public final class MutationDetector {
     /** Returns the names of the scenario tests that fail. */
     public static List<String> listFailedScenarios() throws ReflectiveOperationException {
         List<String> names = new ArrayList<>();
-        for (Class<? extends ScenarioTestBase> scenarioClass : SCENARIO_CLASSES) {
+        for (Class<? extends Scenario> scenarioClass : SCENARIO_CLASSES) {
             for (Method method : scenarioClass.getDeclaredMethods()) {
                 if (method.isAnnotationPresent(Test.class)) {
                     try {
-                        ScenarioTestBase scenario =
+                        Scenario scenario =
                                 scenarioClass.getDeclaredConstructor().newInstance();
                         method.invoke(scenario);
                         scenario.checkInvariants();

@@ -35,8 +35,9 @@ final class RuleMutations {
     void everyRuleHasMutation() throws IOException {
         assertThat(RuleMutation.readMutations())
                 .extracting(RuleMutation::rule)
-                .hasSameElementsAs(IntStream.rangeClosed(1, 16)
-                        .mapToObj(number -> "R" + number)
+                .hasSameElementsAs(Stream.concat(
+                                IntStream.rangeClosed(1, 16).mapToObj(number -> "R" + number),
+                                IntStream.rangeClosed(1, 7).mapToObj(number -> "S" + number))
                         .toList());
     }
 

@@ -78,8 +78,9 @@ final class RuleScenarioTest extends ScenarioTestBase {
         SimulatedProcess leader = findLeader();
         List<String> keys = new ArrayList<>();
         storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.LOG), request -> keys.add(request.key()));
-        failStoreRequests(request ->
-                request.sender() == leader && request.operation() == Operation.PUT && keys.contains(request.key()));
+        failStoreRequests(request -> request.sender() == leader
+                && request.operation() == Operation.PUT
+                && keys.contains(request.key().replaceFirst("-\\d$", "")));
         CompletableFuture<CommitResult> first = newCommit(database, "a").commitAsync();
         waitUntil(() -> !keys.isEmpty());
         CompletableFuture<CommitResult> second = newCommit(database, "b").commitAsync();
@@ -122,7 +123,8 @@ final class RuleScenarioTest extends ScenarioTestBase {
         SimulatedProcess leader = findLeader();
         connectOnlyWorker(leader);
         // Only the seal can tell the leader about its successor.
-        failStoreRequests(request -> request.sender() == leader && request.keyClass() == KeyClass.ROOT);
+        failStoreRequests(request -> request.sender() == leader
+                && (request.keyClass() == KeyClass.ROOT || request.keyClass() == KeyClass.STREAMS));
         await(newCommit(connectWorker("other"), "early").commitAsync());
 
         CompletableFuture<CommitResult> commit = newCommit(database, "late").commitAsync();

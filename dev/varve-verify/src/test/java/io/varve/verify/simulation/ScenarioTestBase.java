@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 
 /** Three real nodes with one shard, one database and one client in virtual time, for scripted faults. */
-abstract class ScenarioTestBase {
+abstract class ScenarioTestBase implements Scenario {
     static final String DATABASE = "acme";
     static final String TABLE = "events";
     static final Duration WRITE_DELAY = Duration.ofSeconds(12);
@@ -75,7 +75,8 @@ abstract class ScenarioTestBase {
     }
 
     @AfterEach
-    void checkInvariants() {
+    @Override
+    public void checkInvariants() {
         assertThat(cluster.getTrace().getViolations()).isEmpty();
     }
 

@@ -1,4 +1,4 @@
-package io.varve.engine.log;
+package io.varve.engine.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

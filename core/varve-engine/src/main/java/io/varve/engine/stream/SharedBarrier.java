@@ -1,4 +1,4 @@
-package io.varve.engine.log;
+package io.varve.engine.stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,12 +36,12 @@ public final class SharedBarrier {
     }
 
     /** Returns a barrier that runs one check at a time. */
-    static SharedBarrier newSerialBarrier(StoreClient store, Supplier<CompletableFuture<Void>> check) {
+    public static SharedBarrier newSerialBarrier(StoreClient store, Supplier<CompletableFuture<Void>> check) {
         return new SharedBarrier(store, check, 1);
     }
 
     /** Returns a barrier whose checks overlap, so that a caller waits little more than one check. */
-    public static SharedBarrier newPipelinedBarrier(StoreClient store, Supplier<CompletableFuture<Void>> check) {
+    static SharedBarrier newPipelinedBarrier(StoreClient store, Supplier<CompletableFuture<Void>> check) {
         return new SharedBarrier(store, check, MAX_PIPELINED_CHECKS);
     }
 
@@ -53,7 +53,7 @@ public final class SharedBarrier {
         return result;
     }
 
-    boolean isIdle() {
+    public boolean isIdle() {
         return waiting == null && running.isEmpty();
     }
 
@@ -72,7 +72,7 @@ public final class SharedBarrier {
         nextStartNanos = store.getEnvironment().nanoTime()
                 + store.getHedgePolicy().getReadLatencyNanos() / CHECKS_PER_READ_LATENCY;
         running.add(waiters);
-        check.get().whenComplete((ignored, error) -> {
+        CompletableFuture.completedFuture(check).thenCompose(Supplier::get).whenComplete((ignored, error) -> {
             if (error != null) {
                 waiters.completeExceptionally(error);
                 running.removeIf(CompletableFuture::isDone);

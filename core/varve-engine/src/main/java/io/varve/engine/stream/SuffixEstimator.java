@@ -1,4 +1,4 @@
-package io.varve.engine.log;
+package io.varve.engine.stream;
 
 import com.google.common.primitives.Ints;
 import io.varve.engine.store.Footer;

@@ -1,4 +1,4 @@
-package io.varve.engine.log;
+package io.varve.engine.stream;
 
 /** How a leader trades store writes for commit latency. journal/write-policy.md has the comparison. */
 public enum WritePolicy {

@@ -1,0 +1,196 @@
+package io.varve.engine.block;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.varve.engine.format.LogSection;
+import io.varve.engine.format.ObjectEntry;
+import io.varve.engine.index.Index;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.LogWriter;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.log.SlotCopies;
+import io.varve.engine.log.UnsettledBlocks;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.OpenPack;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ByteRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles one epoch's inline blocks: it gathers them into packs, and stores each pack once its registration is durable
+ * (S5). The log decides a pack's bytes, so any leader may write it. Confined to the shard's event loop.
+ */
+public final class Packer {
+    private static final int FULL_PACK_BYTES = 2 << 20;
+
+    /** Releasing or checking one block reads the index entry of its pack, which lists all of them. */
+    private static final int FULL_PACK_BLOCK_COUNT = 1000;
+
+    /** After a failover, all shards of the failed node read their last packs from its segments. */
+    private static final int PARALLEL_READ_COUNT = 4;
+
+    private final ShardLog log;
+    private final StoreClient store;
+    private final LogWriter writer;
+    private final Index index;
+    private final Root inheritedRoot;
+    private final Queue<UnsettledBlocks.Pack> inheritedPacks;
+    private @Nullable PackBuffer buffer;
+    private CompletableFuture<Void> ownWrites = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> inheritedWrites = CompletableFuture.completedFuture(null);
+    private long bufferedBytes;
+
+    /** Takes over the {@code inherited} blocks of earlier epochs, and appends the registration of their open pack. */
+    public Packer(ShardLog log, LogWriter writer, Index index, UnsettledBlocks inherited) {
+        this.log = log;
+        this.store = log.store();
+
+        this.writer = writer;
+        this.index = index;
+        this.inheritedRoot = inherited.root();
+        this.inheritedPacks = new ArrayDeque<>(inherited.listPacks());
+        WriteBatch registration = BlockRegistry.registerOpenPack(inherited);
+        if (!registration.isEmpty()) {
+            appendRegistration(registration);
+        }
+    }
+
+    public OpenPack getOpenPack() {
+        if (buffer != null) {
+            return new OpenPack(buffer.position, buffer.name, buffer.byteCount);
+        }
+        long position = writer.getAppendedPosition() + 1;
+        return new OpenPack(position, ShardLayout.getPackName(position), 0);
+    }
+
+    /** Returns the size of the blocks that are held in memory. */
+    public long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /** Adds the inline blocks of {@code decision}, which has just been appended to the log. */
+    public void addBlocks(Decision decision) {
+        PackBuffer pack = buffer == null ? new PackBuffer(decision.getOpenPack()) : buffer;
+        buffer = pack;
+        bufferedBytes -= pack.byteCount;
+        decision.getInlineBlocks().forEach(pack::addBlock);
+        bufferedBytes += pack.byteCount;
+        pack.checksumSum += decision.getInlineChecksumSum();
+        if (pack.byteCount >= FULL_PACK_BYTES || pack.blockSizes.size() >= FULL_PACK_BLOCK_COUNT) {
+            closePack();
+        }
+    }
+
+    /** Registers the open pack and starts to store it, unless it is empty. */
+    public void closePack() {
+        PackBuffer pack = buffer;
+        if (pack == null) {
+            return;
+        }
+        buffer = null;
+        WriteBatch registration = new WriteBatch();
+        BlockRegistry.registerPack(registration, pack.name, pack.blockSizes, pack.checksumSum);
+        appendRegistration(registration);
+        // Until the registration is durable, a successor can give the same name to other blocks.
+        CompletableFuture<Void> write = writer.awaitDurable(Long.MAX_VALUE)
+                .thenApplyAsync(
+                        ignored -> pack.encodeAndFree(body -> encodePack(pack.name, body)),
+                        store.getEnvironment().getBackgroundExecutor())
+                .whenCompleteAsync((object, error) -> {}, store.getEventLoop())
+                .thenCompose(object -> writePack(pack.name, object))
+                .thenRun(() -> bufferedBytes -= pack.byteCount);
+        ownWrites = CompletableFuture.allOf(ownWrites, write);
+    }
+
+    /** Returns a future that completes when the packs that this epoch has closed so far are stored. */
+    public CompletableFuture<Void> awaitOwnPacks() {
+        return ownWrites;
+    }
+
+    /** Stores the packs of earlier epochs. After a failure, the next call continues. */
+    public CompletableFuture<Void> settleInheritedPacks() {
+        if (inheritedWrites.isDone() && !inheritedPacks.isEmpty()) {
+            inheritedWrites = Futures.repeatWhile(
+                    () -> settlePack(inheritedPacks.element()).thenApply(ignored -> {
+                        inheritedPacks.remove();
+                        return !inheritedPacks.isEmpty();
+                    }),
+                    store.getEventLoop());
+        }
+        return inheritedWrites;
+    }
+
+    /** A released pack is not written again, because its erasure may be complete. */
+    private CompletableFuture<Void> settlePack(UnsettledBlocks.Pack pack) {
+        String name = ShardLayout.getPackName(pack.position());
+        return writer.awaitDurable(Long.MAX_VALUE)
+                .thenCompose(ignored -> store.readFooter(getKey(name), ObjectFormat.TRAILER_BYTES, Priority.BACKGROUND))
+                .thenCompose(stored -> index.read(view -> stored.isEmpty() && BlockRegistry.isRegistered(view, name)))
+                .thenCompose(isNeeded ->
+                        isNeeded ? rebuildPack(name, pack.sections()) : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Void> rebuildPack(String name, List<LogSection> sections) {
+        Map<Integer, ByteString> partsByOffset = new TreeMap<>();
+        return Futures.runConcurrently(
+                        sections,
+                        PARALLEL_READ_COUNT,
+                        section -> readBlocks(section)
+                                .thenAccept(part -> partsByOffset.put(section.getPackOffset(), part)),
+                        store.getEventLoop())
+                .thenCompose(ignored -> writePack(name, encodePack(name, List.copyOf(partsByOffset.values()))));
+    }
+
+    private CompletableFuture<ByteString> readBlocks(LogSection section) {
+        String key = inheritedRoot.getSegmentKey(section);
+        BlockObject blocks = new BlockObject(
+                key,
+                ObjectEntry.newBuilder()
+                        .addAllBlockSizes(section.getBlockSizesList())
+                        .setChecksumSum(section.getChecksumSum())
+                        .build());
+        return SlotCopies.readRange(
+                store,
+                key,
+                new ByteRange.Slice(section.getBodyOffset(), blocks.computeBodySize()),
+                Priority.BACKGROUND,
+                (copyKey, bytes) ->
+                        ByteString.copyFrom(blocks.extractBlocks(copyKey, UnsafeByteOperations.unsafeWrap(bytes))));
+    }
+
+    private void appendRegistration(WriteBatch registration) {
+        index.applyBatch(registration);
+        writer.appendPackEnd(registration.toRecords());
+    }
+
+    private ByteBuffer encodePack(String name, List<ByteString> body) {
+        return store.getFormat().encodeObject(getKey(name), ObjectType.DATA, body, ByteString.EMPTY);
+    }
+
+    private CompletableFuture<Void> writePack(String name, ByteBuffer object) {
+
+        return store.createObject(getKey(name), object, Priority.BACKGROUND).thenAccept(token -> {
+            if (token.isEmpty()) {
+                throw new CorruptObjectException(getKey(name), "differs from the blocks in the log");
+            }
+        });
+    }
+
+    private String getKey(String name) {
+        return ShardLayout.getObjectKey(log.shard(), name);
+    }
+}

@@ -1,0 +1,192 @@
+package io.varve.engine.stream;
+
+import com.google.common.base.Suppliers;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Deletes the streams that have lost their writer (S7). Any number of processes may run one. Confined to one event loop. */
+final class StreamCollector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamCollector.class);
+
+    /** A live writer trims the slots that no root needs well within this many intervals. */
+    private static final int ABANDONED_INTERVAL_COUNT = 4;
+
+    /** At the default interval, the last pass is more than ten days after the last takeover. */
+    private static final long MAX_IDLE_ROUND_COUNT = 1 << 16;
+
+    /** Waits until no stream has a segment at or below its slot in {@code lastSlotsByStream}. */
+    private record DeletionWait(Map<Long, Long> lastSlotsByStream, CompletableFuture<Void> result) {}
+
+    /** Since {@code sinceNanos}, every pass has found the same trim position and last segment. */
+    private record Activity(long trimSlot, long lastSlot, long sinceNanos) {}
+
+    private final StoreClient store;
+    private final Roots roots;
+    private final LongFunction<StreamReader> readers;
+    private final Duration interval;
+    private final List<DeletionWait> deletionWaits = new ArrayList<>();
+    private final Map<Long, Activity> activityByStream = new HashMap<>();
+    private @Nullable CompletableFuture<Void> nextDeletion;
+    private final Set<Long> watchedStreamIds = new HashSet<>();
+    private boolean watchesAllStreams;
+    private long idleRoundCount;
+    private boolean isRunning;
+
+    StreamCollector(StoreClient store, Roots roots, LongFunction<StreamReader> readers, Duration interval) {
+        this.store = store;
+        this.roots = roots;
+        this.readers = readers;
+        this.interval = interval;
+    }
+
+    void watchStream(long streamId) {
+        watchedStreamIds.add(streamId);
+        startPasses();
+    }
+
+    void watchAllStreams() {
+        watchesAllStreams = true;
+        startPasses();
+    }
+
+    /** Runs passes at doubling ages from now, because a paused writer's segments can arrive at any time (R1). */
+    private void startPasses() {
+        idleRoundCount = 0;
+        if (!isRunning) {
+            scheduleRound();
+        }
+    }
+
+    /** Returns a future that completes when the segments that the next pass lists are deleted. */
+    CompletableFuture<Void> awaitDeletion() {
+        startPasses();
+        if (nextDeletion == null) {
+            nextDeletion = new CompletableFuture<>();
+        }
+        return nextDeletion;
+    }
+
+    private void scheduleRound() {
+        isRunning = !store.isClosed() && idleRoundCount < MAX_IDLE_ROUND_COUNT;
+        if (isRunning) {
+            store.getEventLoop().schedule(interval.toNanos(), this::runRound);
+        }
+    }
+
+    private void runRound() {
+        idleRoundCount = nextDeletion == null && deletionWaits.isEmpty() ? idleRoundCount + 1 : 0;
+        if (Long.bitCount(idleRoundCount) > 1) {
+            scheduleRound();
+            return;
+        }
+        CompletableFuture<Void> deletion = nextDeletion;
+        nextDeletion = null;
+        SlotListing.listSlots(store, StreamLayout.SLOT_PREFIX)
+                .whenComplete((listings, error) -> {
+                    if (error == null) {
+                        updateDeletionWaits(listings, deletion);
+                    } else if (deletion != null) {
+                        Futures.propagateResult(awaitDeletion(), deletion);
+                    }
+                })
+                .thenCompose(listings ->
+                        collectStreams(listings.stream().filter(this::isWatched).toList()))
+                .whenComplete((ignored, error) -> {
+                    if (error != null && !store.isClosed()) {
+                        LOGGER.warn(
+                                "Deletion of ended log streams will be retried: {}",
+                                Futures.unwrapCause(error).toString());
+                        idleRoundCount = 0;
+                    }
+                    scheduleRound();
+                });
+    }
+
+    private boolean isWatched(SlotListing listing) {
+        return !listing.isCollected()
+                && (watchesAllStreams || !deletionWaits.isEmpty() || watchedStreamIds.contains(listing.getStreamId()));
+    }
+
+    private void updateDeletionWaits(List<SlotListing> listings, @Nullable CompletableFuture<Void> newDeletion) {
+        if (newDeletion != null) {
+            deletionWaits.add(new DeletionWait(
+                    listings.stream()
+                            .collect(Collectors.toMap(SlotListing::getStreamId, SlotListing::getLastSegmentSlot)),
+                    newDeletion));
+        }
+        for (DeletionWait wait : deletionWaits) {
+            if (listings.stream()
+                    .noneMatch(listing -> listing.hasSegmentUpTo(
+                            wait.lastSlotsByStream().getOrDefault(listing.getStreamId(), -1L)))) {
+                wait.result().complete(null);
+            }
+        }
+        deletionWaits.removeIf(wait -> wait.result().isDone());
+    }
+
+    private CompletableFuture<?> collectStreams(List<SlotListing> listings) {
+        activityByStream
+                .keySet()
+                .retainAll(listings.stream().map(SlotListing::getStreamId).collect(Collectors.toSet()));
+        // S7: the roots are read only after the ends. An epoch that names an ended stream later has no section in it.
+        Supplier<CompletableFuture<Set<Long>>> namedStreams = Suppliers.memoize(() -> roots.readNamedStreams(store));
+        return Futures.collectResults(listings.stream()
+                        .map(listing -> StreamRecord.readRecord(store, listing.getStreamId()))
+                        .toList())
+                .thenCompose(records -> {
+                    return Futures.collectResults(IntStream.range(0, records.size())
+                            .mapToObj(index -> collectStream(listings.get(index), records.get(index), namedStreams))
+                            .toList());
+                });
+    }
+
+    private CompletableFuture<Void> collectStream(
+            SlotListing listing, StreamRecord record, Supplier<CompletableFuture<Set<Long>>> namedStreams) {
+        if (!record.hasEnded() && !isInactive(listing, record)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (record.trimSlot() == record.endSlot()) {
+            return store.deleteObjects(listing.findGarbage(record));
+        }
+        return namedStreams.get().thenCompose(named -> {
+            if (named.contains(record.streamId())) {
+                return store.deleteObjects(listing.findGarbage(record));
+            }
+            idleRoundCount = 0;
+            if (!record.hasEnded()) {
+                StreamReader reader = readers.apply(record.streamId());
+                return reader.findTail(0, false)
+                        .thenCompose(slot -> reader.sealStream(slot, false))
+                        .thenAccept(endSlot -> {});
+            }
+            return record.publishTrim(store, record.endSlot())
+                    .thenCompose(swapped -> store.deleteObjects(listing.findGarbage(swapped.orElse(record))));
+        });
+    }
+
+    private boolean isInactive(SlotListing listing, StreamRecord record) {
+        long nowNanos = store.getEnvironment().nanoTime();
+        Activity activity = activityByStream.merge(
+                record.streamId(),
+                new Activity(record.trimSlot(), listing.getLastSegmentSlot(), nowNanos),
+                (earlier, latest) -> earlier.trimSlot() == latest.trimSlot() && earlier.lastSlot() == latest.lastSlot()
+                        ? earlier
+                        : latest);
+        return nowNanos - activity.sinceNanos() >= ABANDONED_INTERVAL_COUNT * interval.toNanos();
+    }
+}

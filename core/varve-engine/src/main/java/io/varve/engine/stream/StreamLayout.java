@@ -1,0 +1,65 @@
+package io.varve.engine.stream;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** The keys of streams. */
+public final class StreamLayout {
+    public static final String SLOT_PREFIX = "log/";
+    public static final String RECORD_PREFIX = "streams/";
+
+    /** Copies of a segment go to distinct keys, because a store can be slow for one key or refuse overlapping writes. */
+    public static final int KEYS_PER_SLOT = 3;
+
+    private static final Pattern SLOT_KEY = Pattern.compile(SLOT_PREFIX + "([0-9a-f]{16})/(\\d{1,18})(?:-[12])?");
+    private static final Pattern RECORD_KEY = Pattern.compile(RECORD_PREFIX + "([0-9a-f]{16})");
+
+    /** One slot of one stream. */
+    public record SlotId(long streamId, long slot) {}
+
+    private StreamLayout() {}
+
+    public static String getRecordKey(long streamId) {
+        return RECORD_PREFIX + HexFormat.of().toHexDigits(streamId);
+    }
+
+    static String getSlotPrefix(long streamId) {
+        return SLOT_PREFIX + HexFormat.of().toHexDigits(streamId) + "/";
+    }
+
+    /** Returns the first key of a slot. The checksums of all its copies cover this key, so they have equal bytes. */
+    public static String getSlotKey(long streamId, long slot) {
+        return getSlotPrefix(streamId) + slot;
+    }
+
+    public static List<String> getCopyKeys(long streamId, long slot) {
+        String slotKey = getSlotKey(streamId, slot);
+        return IntStream.range(0, KEYS_PER_SLOT)
+                .mapToObj(keyIndex -> getCopyKey(slotKey, keyIndex))
+                .toList();
+    }
+
+    /** Returns the key with {@code keyIndex} in the slot whose first key is {@code slotKey}. */
+    public static String getCopyKey(String slotKey, int keyIndex) {
+        return keyIndex == 0 ? slotKey : slotKey + "-" + keyIndex;
+    }
+
+    /** Returns the slot that has {@code key}, if there is one. */
+    public static Optional<SlotId> parseSlotKey(String key) {
+        Matcher matcher = SLOT_KEY.matcher(key);
+        return matcher.matches()
+                ? Optional.of(
+                        new SlotId(HexFormat.fromHexDigitsToLong(matcher.group(1)), Long.parseLong(matcher.group(2))))
+                : Optional.empty();
+    }
+
+    /** Returns the id of the stream whose record has {@code key}, if there is one. */
+    public static Optional<Long> parseRecordKey(String key) {
+        Matcher matcher = RECORD_KEY.matcher(key);
+        return matcher.matches() ? Optional.of(HexFormat.fromHexDigitsToLong(matcher.group(1))) : Optional.empty();
+    }
+}

@@ -1,0 +1,305 @@
+package io.varve.engine.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.engine.format.LogSection;
+import io.varve.engine.format.SegmentFooter;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Walks and seals one stream for all shards of a process (S4). Confined to the event loop of its store client. */
+public final class StreamReader {
+    /** Covers the writes that a busy leader has in flight. */
+    private static final int BUSY_BATCH_SIZE = 8;
+
+    private static final int BATCH_GROWTH_FACTOR = 4;
+    private static final int MAX_PROBE_COUNT = 64;
+    private static final int MAX_READ_COUNT = 256;
+
+    /** A seal that is sent much later would stop a writer that nobody suspects any more. */
+    private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    /**
+     * The sections of one epoch in a range of slots.
+     *
+     * @param isPartial whether trimmed slots were skipped, whose sections only a root that is read afterwards covers
+     */
+    public record Sections(List<LogSection> sections, boolean isPartial) {}
+
+    private final StoreClient store;
+    private final long streamId;
+    private final Slots slots;
+    private final SegmentCache cache;
+    private final SharedBarrier tailBarrier;
+    private CompletableFuture<Long> tailEstimate = CompletableFuture.completedFuture(0L);
+    private @Nullable StreamRecord record;
+    private CompletableFuture<Void> firstRecordRead = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<Long> sealing;
+
+    /** All earlier slots hold segments, or did until they were trimmed. */
+    private long durableSlot;
+
+    private boolean isNearTail;
+    private boolean isBusy;
+
+    StreamReader(StoreClient store, long streamId, SegmentCache cache) {
+        this.store = store;
+        this.streamId = streamId;
+        this.slots = Slots.open(store, streamId);
+        this.cache = cache;
+        this.tailBarrier = SharedBarrier.newSerialBarrier(store, this::walkToTail);
+    }
+
+    /**
+     * Returns a slot before which all slots are durable, and no later one was when this was called.
+     *
+     * @param knownSlot a slot before which the caller knows all to be durable
+     * @param isRecent whether the writer has just reported {@code knownSlot}
+     */
+    public CompletableFuture<Long> findTail(long knownSlot, boolean isRecent) {
+        advanceDurableSlot(knownSlot);
+        isNearTail |= isRecent;
+        isBusy |= isRecent;
+        if (isRecent) {
+            prefetchSegments(knownSlot);
+        }
+        return hasEnded()
+                ? CompletableFuture.completedFuture(durableSlot)
+                : tailBarrier.awaitCheck().thenApply(ignored -> durableSlot);
+    }
+
+    /** Stops the writer, and returns the published end of the stream. The parameters are those of {@link #findTail}. */
+    public CompletableFuture<Long> sealStream(long knownSlot, boolean isRecent) {
+        advanceDurableSlot(knownSlot);
+        if (sealing == null || sealing.isCompletedExceptionally()) {
+            StoreClient sealStore = store.newChild(store.getEventLoop());
+            store.getEventLoop().schedule(SEAL_TIMEOUT_NANOS, sealStore::close);
+            sealing = loadRecord().thenCompose(ignored -> sealTail(sealStore, isRecent ? BUSY_BATCH_SIZE : 1));
+        }
+        return sealing;
+    }
+
+    /** Reads the sections of {@code epoch} from {@code firstSlot} to before {@code endSlot}. Those slots are durable. */
+    public CompletableFuture<Sections> readSections(int shard, long epoch, long firstSlot, long endSlot) {
+        advanceDurableSlot(endSlot);
+        return loadRecord()
+                .thenCompose(ignored -> readBatches(
+                        section -> section.getShard() == shard && section.getEpoch() == epoch,
+                        firstSlot,
+                        endSlot,
+                        new Sections(new ArrayList<>(), false)));
+    }
+
+    private CompletableFuture<Sections> readBatches(
+            Predicate<LogSection> filter, long nextSlot, long endSlot, Sections earlier) {
+        if (nextSlot >= endSlot) {
+            return CompletableFuture.completedFuture(earlier);
+        }
+        if (nextSlot < getRecord().trimSlot()) {
+            return readBatches(filter, getRecord().trimSlot(), endSlot, new Sections(new ArrayList<>(), true));
+        }
+        long batchEnd = Math.min(endSlot, nextSlot + MAX_READ_COUNT);
+        return Futures.collectResults(LongStream.range(nextSlot, batchEnd)
+                        .mapToObj(slot -> visitSlot(slot, this::readDurableSlot))
+                        .toList())
+                .thenCompose(segments -> {
+                    int missingIndex = segments.indexOf(Optional.<SegmentFooter>empty());
+                    if (missingIndex >= 0) {
+                        return checkTrimmed(nextSlot + missingIndex)
+                                .thenCompose(ignored -> readBatches(filter, nextSlot, endSlot, earlier));
+                    }
+                    segments.forEach(segment -> segment.orElseThrow().getSectionsList().stream()
+                            .filter(filter)
+                            .forEach(earlier.sections()::add));
+                    return readBatches(filter, batchEnd, endSlot, earlier);
+                });
+    }
+
+    private CompletableFuture<Optional<SegmentFooter>> readDurableSlot(long slot) {
+        return cache.shareRead(new StreamLayout.SlotId(streamId, slot), () -> slots.readSegment(slot));
+    }
+
+    private CompletableFuture<Void> checkTrimmed(long missingSlot) {
+        return refreshRecord().thenRun(() -> {
+            if (getRecord().trimSlot() <= missingSlot) {
+                throw new MissingObjectException(StreamLayout.getSlotKey(streamId, missingSlot));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> walkToTail() {
+        long startSlot = durableSlot;
+        return (isNearTail ? probeNearbySlots() : probeListedSlots())
+                .thenCompose(gapSlot -> refreshRecord().thenCompose(ignored -> {
+                    isBusy = gapSlot > startSlot + 1;
+                    // S4: a gap below the trim position is a deleted segment.
+                    isNearTail = getRecord().trimSlot() <= gapSlot;
+                    return hasEnded()
+                            ? CompletableFuture.completedFuture(null)
+                            : isNearTail ? confirmGap(gapSlot) : walkToTail();
+                }));
+    }
+
+    /** A gap that is now known to be durable was the tail only if its segment has arrived since. Otherwise it is a loss. */
+    private CompletableFuture<Void> confirmGap(long gapSlot) {
+        return durableSlot == gapSlot
+                ? CompletableFuture.completedFuture(null)
+                : visitSlot(gapSlot, slots::probeSlot)
+                        .thenCompose(segment ->
+                                segment.isPresent() ? CompletableFuture.completedFuture(null) : walkToTail());
+    }
+
+    private CompletableFuture<Long> probeNearbySlots() {
+        return visitBatch(
+                slots::probeSlot,
+                isBusy ? BUSY_BATCH_SIZE : 2,
+                () -> visitBatch(slots::probeSlot, BATCH_GROWTH_FACTOR * BUSY_BATCH_SIZE, this::probeListedSlots));
+    }
+
+    /** Skips the segments that a listing shows. The last one declares earlier slots durable, which reveals a lost segment. */
+    private CompletableFuture<Long> probeListedSlots() {
+        return SlotListing.listStream(store, streamId)
+                .thenCombine(refreshRecord(), (listing, ignored) -> listing)
+                .thenCompose(listing -> {
+                    long firstSlot = durableSlot;
+                    advanceDurableSlot(listing.findFirstGap(firstSlot));
+                    prefetchSegments(firstSlot);
+                    long lastSlot = listing.getLastSegmentSlot();
+                    return lastSlot < durableSlot
+                            ? walkSlots(
+                                    slots::probeSlot,
+                                    durableSlot > firstSlot + MAX_PROBE_COUNT ? 2 * BUSY_BATCH_SIZE : 2)
+                            : visitSlot(lastSlot, slots::probeSlot)
+                                    .thenCompose(ignored -> walkSlots(slots::probeSlot, 2 * BUSY_BATCH_SIZE));
+                });
+    }
+
+    /** {@link #readSections} repeats the reads that fail. */
+    private void prefetchSegments(long firstSlot) {
+        LongStream.range(firstSlot, Math.min(durableSlot, firstSlot + MAX_READ_COUNT))
+                .forEach(slot -> visitSlot(slot, this::readDurableSlot));
+    }
+
+    private CompletableFuture<Long> sealTail(StoreClient sealStore, int batchSize) {
+        return hasEnded()
+                ? CompletableFuture.completedFuture(getRecord().endSlot())
+                : walkSlots(Slots.open(sealStore, streamId)::sealSlot, batchSize)
+                        .thenCompose(sealSlot -> publishEnd(sealStore, sealSlot));
+    }
+
+    /** S4: the swap proves that the trim position was not above {@code sealSlot}, so the seal replaced no segment. */
+    private CompletableFuture<Long> publishEnd(StoreClient sealStore, long sealSlot) {
+        if (hasEnded() || sealSlot < durableSlot) {
+            return sealTail(sealStore, BUSY_BATCH_SIZE);
+        }
+        return getRecord().publishEnd(sealStore, sealSlot).thenCompose(swapped -> {
+            swapped.ifPresent(this::adoptRecord);
+            return swapped.isPresent()
+                    ? CompletableFuture.completedFuture(sealSlot)
+                    : refreshRecord().thenCompose(ignored -> publishEnd(sealStore, sealSlot));
+        });
+    }
+
+    /** Returns the first slot in which {@code visitor} finds no segment. Batches grow, to overtake a busy writer. */
+    private CompletableFuture<Long> walkSlots(
+            LongFunction<CompletableFuture<Optional<SegmentFooter>>> visitor, int batchSize) {
+        return visitBatch(
+                visitor,
+                batchSize,
+                () -> walkSlots(visitor, Math.min(MAX_PROBE_COUNT, BATCH_GROWTH_FACTOR * batchSize)));
+    }
+
+    /** Returns the first of the next {@code batchSize} slots without a segment, or else the result of {@code continuation}. */
+    private CompletableFuture<Long> visitBatch(
+            LongFunction<CompletableFuture<Optional<SegmentFooter>>> visitor,
+            int batchSize,
+            Supplier<CompletableFuture<Long>> continuation) {
+        long firstSlot = durableSlot;
+        List<CompletableFuture<Optional<SegmentFooter>>> visits = LongStream.range(firstSlot, firstSlot + batchSize)
+                .mapToObj(slot -> visitSlot(slot, visitor))
+                .toList();
+        return consumeVisits(firstSlot, visits.iterator())
+                .thenCompose(slot ->
+                        slot < firstSlot + batchSize ? CompletableFuture.completedFuture(slot) : continuation.get());
+    }
+
+    private CompletableFuture<Long> consumeVisits(
+            long slot, Iterator<CompletableFuture<Optional<SegmentFooter>>> visits) {
+        advanceDurableSlot(slot);
+        return visits.hasNext()
+                ? visits.next()
+                        .thenCompose(segment -> segment.isPresent()
+                                ? consumeVisits(slot + 1, visits)
+                                : CompletableFuture.completedFuture(slot))
+                : CompletableFuture.completedFuture(slot);
+    }
+
+    private CompletableFuture<Optional<SegmentFooter>> visitSlot(
+            long slot, LongFunction<CompletableFuture<Optional<SegmentFooter>>> visitor) {
+        StreamLayout.SlotId id = new StreamLayout.SlotId(streamId, slot);
+        SegmentFooter cached = cache.findSegment(id);
+        if (cached != null) {
+            advanceDurableSlot(cached.getDurableSlot());
+            return CompletableFuture.completedFuture(Optional.of(cached));
+        }
+        return visitor.apply(slot).thenApply(result -> {
+            result.ifPresent(segment -> {
+                cache.addSegment(id, segment);
+                advanceDurableSlot(segment.getDurableSlot());
+            });
+            return result;
+        });
+    }
+
+    /** Like {@link #findTail} for a recent {@code knownSlot}, but saves the validation, so the result can be too low. */
+    public CompletableFuture<Long> estimateTail(long knownSlot) {
+        advanceDurableSlot(knownSlot);
+        prefetchSegments(knownSlot);
+        if (tailEstimate.isDone()) {
+            tailEstimate = walkSlots(slots::probeSlot, BATCH_GROWTH_FACTOR * BUSY_BATCH_SIZE);
+        }
+        return CompletableFuture.allOf(loadRecord(), tailEstimate).thenApply(ignored -> durableSlot);
+    }
+
+    private CompletableFuture<Void> loadRecord() {
+        if (record == null && firstRecordRead.isDone()) {
+            firstRecordRead = refreshRecord();
+        }
+        return record == null ? firstRecordRead : CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<Void> refreshRecord() {
+        return StreamRecord.readRecord(store, streamId).thenAccept(this::adoptRecord);
+    }
+
+    private void adoptRecord(StreamRecord other) {
+        if (record == null || other.trimSlot() > record.trimSlot() || other.endSlot() < record.endSlot()) {
+            record = other;
+            advanceDurableSlot(other.hasEnded() ? other.endSlot() : other.trimSlot());
+        }
+    }
+
+    private void advanceDurableSlot(long slot) {
+        durableSlot = Math.max(durableSlot, slot);
+    }
+
+    private boolean hasEnded() {
+        return record != null && record.hasEnded();
+    }
+
+    private StreamRecord getRecord() {
+        return requireNonNull(record, "record");
+    }
+}

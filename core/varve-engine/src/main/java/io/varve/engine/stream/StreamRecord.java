@@ -1,0 +1,91 @@
+package io.varve.engine.stream;
+
+import io.varve.engine.format.StreamFooter;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.Footer;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The one mutable object of a stream. It changes only by compare-and-swap, and is never deleted.
+ *
+ * @param trimSlot the first slot that a reader can need
+ * @param endSlot the slot of the seal that ends the stream, or {@link #OPEN}
+ * @param token the store's version token of this record or, before a swap, of the one that it replaces
+ */
+public record StreamRecord(long streamId, long trimSlot, long endSlot, String token) {
+    static final long OPEN = Long.MAX_VALUE;
+
+    private static final int SUFFIX_BYTES = 64;
+
+    /** Reads the record of a stream that a root or a slot names. */
+    public static CompletableFuture<StreamRecord> readRecord(StoreClient store, long streamId) {
+        String key = StreamLayout.getRecordKey(streamId);
+        return store.readFooter(key, SUFFIX_BYTES, Priority.FOREGROUND).thenApply(stored -> {
+            Footer footer = stored.orElseThrow(() -> new MissingObjectException(key));
+            StreamFooter message = footer.parse(ObjectType.STREAM, StreamFooter.parser());
+            return new StreamRecord(
+                    streamId,
+                    message.getTrimSlot(),
+                    message.hasEndSlot() ? message.getEndSlot() : OPEN,
+                    footer.token());
+        });
+    }
+
+    /** Creates the record of a stream with a fresh id. */
+    static CompletableFuture<StreamRecord> createRecord(StoreClient store) {
+        StreamRecord record =
+                new StreamRecord(store.getEnvironment().getRandom().nextLong(), 0, OPEN, "");
+        return store.createObject(record.getKey(), record.encodeObject(store), Priority.CRITICAL)
+                .thenApply(token -> record.withToken(token.orElseThrow(
+                        () -> new CorruptObjectException(record.getKey(), "was created by another writer"))));
+    }
+
+    public boolean hasEnded() {
+        return endSlot != OPEN;
+    }
+
+    /** Returns whether {@code slot} may be deleted (S5, S7). The seal at the end stops a paused writer, so it stays. */
+    public boolean isGarbage(long slot) {
+        return slot < trimSlot || slot > endSlot;
+    }
+
+    /** Publishes {@code slot} as the trim position. The result is empty if the stored record has changed. */
+    CompletableFuture<Optional<StreamRecord>> publishTrim(StoreClient store, long slot) {
+        return new StreamRecord(streamId, slot, endSlot, token).swapRecord(store, Priority.BACKGROUND);
+    }
+
+    /** Publishes {@code slot} as the end. The result is empty if the stored record has changed. */
+    CompletableFuture<Optional<StreamRecord>> publishEnd(StoreClient store, long slot) {
+        return new StreamRecord(streamId, trimSlot, slot, token).swapRecord(store, Priority.CRITICAL);
+    }
+
+    private CompletableFuture<Optional<StreamRecord>> swapRecord(StoreClient store, Priority priority) {
+        return store.swapObject(getKey(), token, encodeObject(store), priority)
+                .thenApply(swapped -> swapped.map(this::withToken));
+    }
+
+    private ByteBuffer encodeObject(StoreClient store) {
+        StreamFooter.Builder footer = StreamFooter.newBuilder().setTrimSlot(trimSlot);
+        if (hasEnded()) {
+            footer.setEndSlot(endSlot);
+        }
+        return store.getFormat()
+                .encodeObject(
+                        getKey(), ObjectType.STREAM, List.of(), footer.build().toByteString());
+    }
+
+    private StreamRecord withToken(String newToken) {
+        return new StreamRecord(streamId, trimSlot, endSlot, newToken);
+    }
+
+    private String getKey() {
+        return StreamLayout.getRecordKey(streamId);
+    }
+}

@@ -1,0 +1,109 @@
+package io.varve.engine.stream;
+
+import io.varve.engine.flow.WriteWindow;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of one process: the one that it writes, and those that it reads or deletes. Thread-safe. */
+public final class Streams {
+    private static final long READER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final StoreClient writerStore;
+    private final StoreClient readerStore;
+    private final StreamOptions options;
+    private final Roots roots;
+    private final StreamCollector collector;
+
+    // Confined to the readers' event loop.
+    private final SegmentCache cache = new SegmentCache();
+    private final Map<Long, StreamReader> readers = new HashMap<>();
+    private final Set<Long> usedStreamIds = new HashSet<>();
+
+    // Guarded by this.
+    private @Nullable CompletableFuture<StreamWriter> writer;
+
+    /** Sends no request, and writes nothing until a writer or a collection is asked for. */
+    public Streams(StoreClient store, StreamOptions options, Roots roots) {
+        this.writerStore = store.newChild(store.getEnvironment().newEventLoop());
+        this.readerStore = store.newChild(store.getEnvironment().newEventLoop());
+        this.options = options;
+        this.roots = roots;
+        this.collector = new StreamCollector(readerStore, roots, this::getReader, options.collectionInterval());
+    }
+
+    /** Returns the writer of this process, after opening a new stream if it has none or that one has stopped (S3). */
+    public synchronized CompletableFuture<StreamWriter> openWriter() {
+        if (writer == null || (writer.isDone() && findOpenWriter().isEmpty())) {
+            StoreClient store = writerStore.newChild(writerStore.getEventLoop());
+            writer = StreamRecord.createRecord(store).thenApply(record -> {
+                StreamWriter opened = new StreamWriter(store, record.streamId(), options.writePolicy());
+                new StreamTrimmer(store, opened, record, roots, options.trimInterval()).scheduleRound();
+                return opened;
+            });
+        }
+        return writer;
+    }
+
+    /** Returns the writer's window while its link is saturated. Uploads that then replace inline blocks must share it. */
+    public synchronized Optional<WriteWindow> findSaturatedWindow() {
+        return findOpenWriter().filter(StreamWriter::isLinkSaturated).map(StreamWriter::getWindow);
+    }
+
+    /** Runs {@code call} on the reader of {@code streamId}. The future completes on {@code callerLoop}. */
+    public <T> CompletableFuture<T> callReader(
+            long streamId, EventLoop callerLoop, Function<StreamReader, CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(() -> call.apply(getReader(streamId)), readerStore.getEventLoop())
+                .thenCompose(Function.identity())
+                .whenCompleteAsync((result, error) -> {}, callerLoop);
+    }
+
+    /** Deletes the stream {@code streamId} once it has lost its writer and no root names it. */
+    public void scheduleCollection(long streamId) {
+        readerStore.getEventLoop().execute(() -> collector.watchStream(streamId));
+    }
+
+    /** Like {@link #scheduleCollection} for every stream, including those whose collector has died. */
+    public void scheduleFullCollection() {
+        readerStore.getEventLoop().execute(collector::watchAllStreams);
+    }
+
+    /** Returns a future that completes, on any thread, when every segment that now exists in any stream is deleted. */
+    public CompletableFuture<Void> awaitSegmentDeletion() {
+        return CompletableFuture.supplyAsync(collector::awaitDeletion, readerStore.getEventLoop())
+                .thenCompose(Function.identity());
+    }
+
+    private Optional<StreamWriter> findOpenWriter() {
+        return Optional.ofNullable(writer)
+                .filter(future -> future.isDone() && !future.isCompletedExceptionally())
+                .map(CompletableFuture::join)
+                .filter(opened -> !opened.hasStopped());
+    }
+
+    private StreamReader getReader(long streamId) {
+        if (readers.isEmpty()) {
+            readerStore.getEventLoop().schedule(READER_IDLE_NANOS, this::discardIdleReaders);
+        }
+        usedStreamIds.add(streamId);
+        return readers.computeIfAbsent(streamId, id -> new StreamReader(readerStore, id, cache));
+    }
+
+    private void discardIdleReaders() {
+        readers.keySet().retainAll(usedStreamIds);
+        usedStreamIds.clear();
+        if (readers.isEmpty()) {
+            cache.clear();
+        } else {
+            readerStore.getEventLoop().schedule(READER_IDLE_NANOS, this::discardIdleReaders);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
+import io.varve.protocol.v1.FailureCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Opens a store that release 0.1.0 left in a crash. It has the keyed commits {@code job-0} to {@code job-41}, the fenced key
+ * {@code fenced} and an open transaction. Its log has two epochs after the checkpoint, and its last segments are only in
+ * the second keys of their slots.
+ */
+class MigrationTest {
+    private static final int COMMIT_COUNT = 42;
+
+    @Test
+    void survivesCrashAfterEachStoreRequest() throws IOException {
+        Map<String, byte[]> objects = ShardFixture.readArchive("crashed-0.1.0.zip");
+        boolean isMigrated = false;
+        for (int requestCount = 0; !isMigrated; ) {
+            ShardFixture fixture =
+                    new ShardFixture(2, EngineOptions.DEFAULT.withCheckpointInterval(Duration.ofMillis(100)), objects);
+            ShardFixture.TestNode crashed = fixture.startNode();
+            crashed.startTakeover();
+            int minRequestCount = requestCount;
+            fixture.environment.runUntil(
+                    () -> crashed.connection.getRequestCount() > minRequestCount, Duration.ofMinutes(1));
+            crashed.connection.holdRequests(".*");
+            requestCount = crashed.connection.getRequestCount();
+            isMigrated = fixture.readRoot().legacyCheckpoint() == null;
+
+            assertThat(fixture.startNode().readLatestVersion()).isEqualTo(COMMIT_COUNT);
+            verifyState(fixture, fixture.startLeader());
+        }
+    }
+
+    @Test
+    void keepsBlocksAndSealsInPlace() throws IOException {
+        ShardFixture fixture =
+                new ShardFixture(2, EngineOptions.DEFAULT, ShardFixture.readArchive("crashed-0.1.0.zip"));
+        int initialKeyCount = fixture.listKeys("log/").size();
+        ShardFixture.TestNode leader = fixture.startLeader();
+        fixture.environment.runFor(Duration.ofMinutes(10));
+
+        assertThat(leader.locateFirstBlock()).startsWith("shards/0/log/");
+        assertThat(leader.readTable(COMMIT_COUNT))
+                .isEqualTo(IntStream.range(0, COMMIT_COUNT)
+                        .mapToObj(index -> "block-" + index)
+                        .toList());
+        // One copy of each segment with a block, two seals with one key and one with three.
+        assertThat(fixture.listKeys("log/")).hasSize(COMMIT_COUNT + 5).hasSizeLessThan(initialKeyCount);
+    }
+
+    private static void verifyState(ShardFixture fixture, ShardFixture.TestNode leader) {
+        assertThat(leader.execute(fixture.newCommit("block-41").setIdempotencyKey("job-41"))
+                        .getReplayed())
+                .isTrue();
+        assertThat(leader.execute(fixture.newCommit("late").setIdempotencyKey("fenced"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.SUPERSEDED);
+        assertThat(leader.execute(fixture.newCommit("new")).getReceipt().getVersion())
+                .isEqualTo(COMMIT_COUNT + 1);
+        fixture.environment.runFor(Duration.ofSeconds(3));
+
+        FsckReport report = fixture.environment.await(Fsck.checkStore(fixture.store, fixture.environment));
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.blockCount()).as("blocks, including the staged one").isEqualTo(COMMIT_COUNT + 2);
+    }
+}

@@ -1,0 +1,6 @@
+package io.varve.verify.simulation;
+
+/** A class of scripted tests that {@link MutationDetector} can run. */
+interface Scenario {
+    void checkInvariants();
+}
