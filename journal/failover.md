@@ -95,7 +95,7 @@ A client had up to three connections to a node, so 10,000 would exceed 20,000 fi
 sends probes on its request connection, and closes an idle block connection after 15 to 30 s. Each waiting client also asked
 the standby for the new leader every 20 ms: 60,000 requests a second from 1,200 clients (calculated). One with a single call
 now asks every 120 ms. A run with the 20 ms interval, on a machine busy with other work, reached a load average of 700 and
-did not finish. [Scale](../docs/scale.md#many-nodes) has the result on an idle machine.
+did not finish. [Scale](release-0.1.0-figures.md#many-nodes) has the result on an idle machine.
 
 ## A run that collapsed
 

@@ -12,7 +12,7 @@ beside 300 commits/s of 50 other databases; they are indications only:
 | 63 MiB of empty changes, without permission | Denied after 15 s; neighbors waited up to 2.2 s | Parsed on a network thread before authorization |
 | A truncation of 1,000 tables with 256 KiB of metadata | No answer in 20 s; neighbors were shed | 256 MiB were read and copied in one decision |
 
-[Flow control](../docs/flow-control.md) describes the result, and [scale](../docs/scale.md#tenant-isolation) has its figures.
+[Flow control](../docs/flow-control.md) describes the result, and [scale](../docs/performance.md#tenant-isolation) has its figures.
 
 ## What was replaced
 
@@ -78,3 +78,33 @@ commit waits. Replacing 20,000 blocks holds appends for at most 0.33 to 0.47 s. 
 
 5,000 concurrent imports still raise the others' p99 2.0 and 2.6 times, on a quiet host. They use 2,500 databases, so no database is over
 its share, and the cause is still [not established](import-pipeline.md#neighbors-of-5000-concurrent-imports).
+
+## Work after long histories
+
+`./mvnw -Dquick -pl :varve-engine -am test -Dtest=HistoryCostBenchmark` times eleven operations after each of eight kinds of history,
+with 10,000 and with 100,000 entries. These took over 1 ms, or grew. Each cell has both sizes, from one run on a shared 32-core machine.
+
+| History | Operation | Warm, ms | Longest turn, ms | Cold, store round trips |
+|---|---|---|---|---|
+| Dropped tables | `list_tables` | 9.5, 63 | 3.2, 3.2 | 6, 12 |
+| Dropped tables | `list_history` | 3.7, 2.8 | 3.4, 2.8 | 6, 6 |
+| Removed blocks | `estimate_release` | 12, 9.5 | 12, 9.2 | 9, 9 |
+| Restores | `read_block` | 0.01, 0.02 | 0.01, 0.02 | 6, 8 |
+| Rollbacks | `list_tables` | 0.03, 0.02 | 0.03, 0.02 | 9, 13 |
+| Rollbacks | `list_blocks` | 1.7, 2.7 | 1.7, 2.7 | 11, 19 |
+| Rollbacks | `read_block` | 0.04, 0.04 | 0.04, 0.04 | 9, 15 |
+| Rollbacks | `estimate_release` | 7.6, 43 | 7.5, 43 | 12, 21 |
+| Rollbacks | `commit` | 0.04, 0.03 | 0.02, 0.01 | 10, 14 |
+| Deleted tags | `read_block` | 0.02, 0.02 | 0.02, 0.02 | 4, 6 |
+| Dropped databases | `read_block` | 0.02, 0.02 | 0.02, 0.02 | 4, 6 |
+| Dropped databases | `list_databases` | 4.4, 44 | 3.2, 4.5 | 3, 3 |
+| Closed transactions | `read_block` | 0.02, 0.02 | 0.02, 0.02 | 4, 6 |
+| Closed transactions | `list_transactions` | 2.9, 0.13 | 2.3, 0.12 | 3, 3 |
+| Closed transactions | `estimate_release` | 2.4, 0.12 | 2.3, 0.11 | 6, 6 |
+| Closed transactions | `expire_versions` | 2.3, 0.11 | 2.1, 0.1 | 3, 3 |
+| Open transactions | `read_block` | 0.02, 0.02 | 0.02, 0.02 | 4, 6 |
+| Open transactions | `list_transactions` | 1.7, 1.8 | 1.7, 1.8 | 3, 3 |
+| Open transactions | `estimate_release` | 7.2, 86 | 7, 86 | 6, 6 |
+| Open transactions | `expire_versions` | 11, 63 | 10, 63 | 3, 3 |
+
+A rollback is a restore that undoes the commit before it. "Cold" is the first request after a takeover.

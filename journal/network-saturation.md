@@ -78,7 +78,7 @@ takes seconds, and a new leader starts it again. I expected the last row to be b
 
 ## Result
 
-64 nodes and 300 hosts sustain 40,000 commits/s: see [scale](../docs/scale.md#real-machines). That is not due to the
+64 nodes and 300 hosts sustain 40,000 commits/s: see [scale](release-0.1.0-figures.md#real-machines). That is not due to the
 client's change alone. The new runs on 64 nodes have 128 shards instead of 64, and on the same machines the code with only the
 16 MiB budget held the rate until a simulator became slow. The collapse itself was not reproduced at that size.
 
