@@ -1,4 +1,5 @@
 package io.varve.table;
+import io.varve.protocol.v1.ColumnBounds;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -174,14 +175,18 @@ final class TableEdit {
                                         base == null ? RowBounds.ALL : RowBounds.ofRanges(base, filter.ranges())),
                         Stream.ofNullable(keys == null ? null : keys.getBounds()))
                 .reduce(RowBounds::extendBy);
-        selected.ifPresent(bounds -> commit.expectNoInsertion(name, readVersion, bounds.toMessages(bounds)));
+        selected.ifPresent(bounds -> commit.expectNoInsertion(name, readVersion, addKeyHashes(bounds.toMessages(bounds), filters.isEmpty())));
         if (newRowBounds != null) {
-            commit.declareInsertion(name, newBlockCount, newRowBounds.toMessages(selected.orElse(RowBounds.ALL)));
+            commit.declareInsertion(name, newBlockCount, addKeyHashes(newRowBounds.toMessages(selected.orElse(RowBounds.ALL)), writers.size() == 1));
         }
     }
 
     void close() {
         writers.forEach(TableWriter::close);
+    }
+
+    private List<ColumnBounds> addKeyHashes(List<ColumnBounds> bounds, boolean coverOnlyUpsert) {
+        return keys != null && coverOnlyUpsert ? keys.addHashesTo(bounds) : bounds;
     }
 
     private List<TableSchema> listSelectingSchemas() {

@@ -1,4 +1,5 @@
 package io.varve.table;
+import java.util.concurrent.ConcurrentHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -123,12 +124,24 @@ final class TableRewriter {
                 .filter(block ->
                         progress.seenBlockIds.add(block.getId()) && (selector == null || !selector.isNew(block)))
                 .toList();
+        Map<Long, BitSet> keyMatches = matchKeyColumns(edit, base, unseen);
+        boolean writesAllColumns = keys != null && keys.hasAllColumns(schema);
+        List<BlockInfo> needed = new ArrayList<>();
+        for (BlockInfo block : unseen) {
+            BitSet matches = keyMatches.get(block.getId());
+            if (matches != null && writesAllColumns && matches.cardinality() == BlockStatistics.ofBlock(base.getName(), block).rowCount()) {
+                progress.removedBlockIds.add(block.getId());
+                deletedRowCount += matches.cardinality();
+            } else if (matches == null || !matches.isEmpty()) {
+                needed.add(block);
+            }
+        }
         try (BufferAllocator allocator = new RootAllocator();
                 BlockWriter writer = new BlockWriter(
                         schema, base.mapToStoredColumns(schema), block -> blocks.addCopy(base.getName(), block))) {
-            for (RowBlock block : base.readBlocks(excludeByKeys(edit, base, unseen))) {
+            for (RowBlock block : base.readBlocks(needed)) {
                 BitSet deleted = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
-                BitSet replaced = keys == null ? new BitSet() : keys.matchRows(block);
+                BitSet replaced = keys == null ? new BitSet() : keyMatches.computeIfAbsent(block.getInfo().getId(), id -> keys.matchRows(block));
                 replaced.andNot(deleted);
                 deleted.or(replaced);
                 if (deleted.isEmpty() && !edit.isCompacted()) {
@@ -152,21 +165,19 @@ final class TableRewriter {
         }
     }
 
-    private static List<BlockInfo> excludeByKeys(TableEdit edit, TableSnapshot base, List<BlockInfo> candidates) {
+    /** Returns the replaced rows by block id, or nothing if fetching the whole blocks is cheaper or needed anyway. */
+    private static Map<Long, BitSet> matchKeyColumns(TableEdit edit, TableSnapshot base, List<BlockInfo> candidates) {
         UpsertKeys keys = edit.getKeys();
+Map<Long, BitSet> matches = new ConcurrentHashMap<>();
         if (keys == null
                 || !edit.getFilters().isEmpty()
                 || candidates.stream().mapToLong(BlockInfo::getStoredSize).sum() <= MAX_SPECULATIVE_BYTES) {
-            return candidates;
+            return matches;
         }
-        return Streams.stream(Iterables.partition(
-                        base.readBlocks(candidates, keys.getSchema().columns()), PARALLEL_BLOCK_COUNT))
-                .flatMap(group -> group.parallelStream()
-                        .filter(block -> !keys.matchRows(block).isEmpty())
-                        .map(RowBlock::getInfo)
-                        .toList()
-                        .stream())
-                .toList();
+        for (List<RowBlock> group : Iterables.partition(base.readBlocks(candidates, keys.getSchema().columns()), PARALLEL_BLOCK_COUNT)) {
+            group.parallelStream().forEach(block -> matches.put(block.getInfo().getId(), keys.matchRows(block)));
+        }
+        return matches;
     }
 
     private static List<BlockInfo> selectSmallBlocks(TableSnapshot base, int maxCount) {

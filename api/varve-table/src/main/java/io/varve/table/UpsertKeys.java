@@ -1,4 +1,7 @@
 package io.varve.table;
+import io.varve.protocol.v1.ColumnBounds;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -29,11 +32,15 @@ final class UpsertKeys {
     /** Up to this many keys also exclude the blocks that lie between two of them. */
     private static final int MAX_SORTED_KEY_COUNT = 20_000;
 
+    /** Up to this many keys send their hashes to the leader, so that upserts with interleaved keys do not conflict. */
+    private static final int MAX_SENT_HASH_COUNT = 2000;
+
     // A random seed prevents keys that are made to collide.
     private final Hasher128 hasher =
             Hashing.xxh3_128(ThreadLocalRandom.current().nextLong());
     private final KeyHashSet hashes = new KeyHashSet();
     private final Map<String, NavigableSet<byte[]>> sortKeys = new HashMap<>();
+    private final List<Integer> sentHashes = new ArrayList<>();
     private final TableSchema rowSchema;
     private final TableSchema keySchema;
     private final List<String> storedNames;
@@ -82,9 +89,7 @@ final class UpsertKeys {
         List<ArrowArray> arrays = storedNames.stream()
                 .map(name -> requireNonNull(columns.get(name)))
                 .toList();
-        IntFunction<@Nullable HashValue128> keys = createKeyHasher(arrays);
-        for (int row = 0; row < statistics.rowCount(); row++) {
-            HashValue128 hash = keys.apply(row);
+        for (HashValue128 hash : hashKeys(hasher, arrays)) {
             if (hash == null || !hashes.add(hash)) {
                 throw new TableException("Row %d of the upsert %s in the key %s; each row needs a key of its own"
                         .formatted(
@@ -93,6 +98,9 @@ final class UpsertKeys {
         }
         RowBounds added = new RowBounds(Maps.filterKeys(statistics.bounds(), orderedNames::contains));
         bounds = bounds == null ? added : bounds.extendBy(added);
+        if (hashes.size() <= MAX_SENT_HASH_COUNT) {
+            hashKeys(Hashing.xxh3_128(), arrays).forEach(hash -> sentHashes.add(requireNonNull(hash).getAsInt()));
+        }
         if (hashes.size() > MAX_SORTED_KEY_COUNT) {
             sortKeys.clear();
         } else {
@@ -100,6 +108,15 @@ final class UpsertKeys {
                     .filter(array -> orderedNames.contains(array.field().getName()))
                     .forEach(this::addSortKeys);
         }
+    }
+
+    /** Adds the hashes of the keys to the {@code bounds} of their rows, under a name that no column can have. */
+    List<ColumnBounds> addHashesTo(List<ColumnBounds> bounds) {
+        if (hashes.size() > MAX_SENT_HASH_COUNT) {
+            return bounds;
+        }
+        String name = "\0" + Hashing.xxh3_64().hashCharsToLong(String.join("\0", storedNames));
+        return Stream.concat(bounds.stream(), Stream.of(ColumnBounds.newBuilder().setColumn(name).addAllHashes(sentHashes).build())).toList();
     }
 
     /** Returns false only if {@code block} has none of the keys. */
@@ -120,17 +137,20 @@ final class UpsertKeys {
     BitSet matchRows(RowBlock block) {
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot rows = block.readRows(keySchema.columns(), allocator)) {
-            IntFunction<@Nullable HashValue128> keys = createKeyHasher(
-                    rows.getFieldVectors().stream().map(ArrowArray::ofVector).toList());
+List<@Nullable HashValue128> keys = hashKeys(hasher, rows.getFieldVectors().stream().map(ArrowArray::ofVector).toList());
             BitSet matches = new BitSet();
             for (int row = 0; row < block.getRowCount(); row++) {
-                HashValue128 hash = keys.apply(row);
+                HashValue128 hash = keys.get(row);
                 if (hash != null && hashes.contains(hash)) {
                     matches.set(row);
                 }
             }
             return matches;
         }
+    }
+
+    boolean hasAllColumns(TableSchema tableSchema) {
+        return rowSchema.columns().containsAll(tableSchema.columns());
     }
 
     /** Throws {@link TableException} if replacing the {@code matches} among {@code rows} would lose a value. */
@@ -154,18 +174,20 @@ final class UpsertKeys {
         }
     }
 
-    /** The function returns null for a row with a null in its key. */
-    private IntFunction<@Nullable HashValue128> createKeyHasher(List<ArrowArray> arrays) {
+    /** Has null for a row with a null in its key. A separate loop of lookups then overlaps their cache misses. */
+    private static List<@Nullable HashValue128> hashKeys(Hasher128 hasher, List<ArrowArray> arrays) {
         // As in SQL, the two zeros of a float are equal, and so are all NaNs.
         List<IntFunction<byte[]>> readers = arrays.stream()
                 .<IntFunction<byte[]>>map(array -> array.getType() instanceof ArrowType.FloatingPoint
                         ? requireNonNull(SortKeys.createKeyEncoder(array))
                         : array::getBytes)
                 .toList();
-        return row -> hashKey(arrays, readers, row);
+List<@Nullable HashValue128> result = new ArrayList<>(arrays.get(0).length());
+for (int row = 0; row < arrays.get(0).length(); row++) { result.add(hashKey(hasher, arrays, readers, row)); }
+return result;
     }
 
-    private @Nullable HashValue128 hashKey(List<ArrowArray> arrays, List<IntFunction<byte[]>> readers, int row) {
+    private static @Nullable HashValue128 hashKey(Hasher128 hasher, List<ArrowArray> arrays, List<IntFunction<byte[]>> readers, int row) {
         byte[] key = {};
         for (int index = 0; index < arrays.size(); index++) {
             if (arrays.get(index).isNull(row)) {

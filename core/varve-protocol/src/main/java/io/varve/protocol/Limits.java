@@ -10,9 +10,9 @@ public final class Limits {
     public static final int MAX_TABLE_METADATA_BYTES = 256 << 10;
 
     /** Applies to an {@code Insertion} and to a {@code NoInsertion}. */
-    public static final int MAX_BOUNDS_BYTES = 16 << 10;
+    public static final int MAX_BOUNDS_BYTES = 32 << 10;
 
-    /** Counts the new metadata and the insertions of all tables, which one log segment must hold. */
+    /** Counts the new metadata and the bounds of all tables, which one log segment must hold. */
     public static final int MAX_TABLE_METADATA_BYTES_PER_COMMIT = 8 << 20;
 
     /** Counts added and removed blocks. */

@@ -1,4 +1,7 @@
 package io.varve.engine.catalog;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
@@ -25,6 +28,13 @@ final class Insertions {
     /** Bounds the work of one check. Beyond it the commit conflicts, and its next attempt names a later version. */
     private static final int MAX_SCANNED_BYTES = 512 << 10;
 
+    private record Selection(ByteString lower, ByteString upper, Set<Integer> hashes) {
+        boolean overlaps(InsertionEntry.Bounds inserted) {
+            return ORDER.compare(lower, inserted.getUpper()) <= 0 && ORDER.compare(upper, inserted.getLower()) >= 0
+                && (hashes.isEmpty() || inserted.getHashesCount() == 0 || !Collections.disjoint(hashes, inserted.getHashesList()));
+        }
+    }
+
     private Insertions() {}
 
     /** Checks the {@code no_insertion} of {@code change}, and records its {@code insertion} with the next version. */
@@ -44,7 +54,7 @@ final class Insertions {
                 entry.addBoundsBuilder()
                         .setColumn(bounds.getColumn())
                         .setLower(bounds.getLower())
-                        .setUpper(bounds.getUpper());
+                        .setUpper(bounds.getUpper()).addAllHashes(bounds.getHashesList());
             }
             INSERTIONS.put(
                     decision.getBatch(),
@@ -61,8 +71,8 @@ final class Insertions {
                 || sinceVersion > database.getVersion()) {
             return true;
         }
-        Map<String, ColumnBounds> selected = new HashMap<>();
-        condition.getBoundsList().forEach(bounds -> selected.put(bounds.getColumn(), bounds));
+        Map<String, Selection> selected = new HashMap<>();
+        condition.getBoundsList().forEach(bounds -> selected.put(bounds.getColumn(), new Selection(bounds.getLower(), bounds.getUpper(), new HashSet<>(bounds.getHashesList()))));
         Cursor cursor = view.scan(
                 Family.INSERTIONS,
                 VersionedEntries.encodeKey(tableKey, database.getVersion() + 1),
@@ -77,12 +87,10 @@ final class Insertions {
         return false;
     }
 
-    private static boolean overlaps(InsertionEntry entry, Map<String, ColumnBounds> selected) {
+    private static boolean overlaps(InsertionEntry entry, Map<String, Selection> selected) {
         return entry.getBoundsList().stream().allMatch(inserted -> {
-            ColumnBounds bounds = selected.get(inserted.getColumn());
-            return bounds == null
-                    || (ORDER.compare(bounds.getLower(), inserted.getUpper()) <= 0
-                            && ORDER.compare(bounds.getUpper(), inserted.getLower()) >= 0);
+Selection selection = selected.get(inserted.getColumn());
+ return selection == null || selection.overlaps(inserted);
         });
     }
 }

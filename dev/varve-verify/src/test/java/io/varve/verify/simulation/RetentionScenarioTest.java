@@ -35,13 +35,28 @@ final class RetentionScenarioTest extends ScenarioTestBase {
         assertThat(listKeys("")).anyMatch(key -> containsText(key, "secret"));
         findLeader().kill();
 
+        awaitErasure(erasure);
+
+        assertThat(listKeys("")).noneMatch(key -> containsText(key, "secret"));
+        assertThat(readTable()).containsExactly("a", "b");
+    }
+
+    @Test
+    void offsetSurvivesExpiryOfTheVersionThatSetIt() {
+        await(newCommit(database, "a").advanceOffset("topic/0", 0, 5).commitAsync());
+        await(newCommit(database, "b").commitAsync());
+        await(database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
+
+        awaitErasure(await(database.getErasureAsync()));
+
+        assertThat(await(await(database.getSnapshotAsync()).getOffsetAsync("topic/0"))).isEqualTo(5);
+    }
+
+    private void awaitErasure(Erasure erasure) {
         for (int second = 0; !await(erasure.isCompleteAsync()); second++) {
             assertThat(second).isLessThan(60);
             runSeconds(1);
         }
-
-        assertThat(listKeys("")).noneMatch(key -> containsText(key, "secret"));
-        assertThat(readTable()).containsExactly("a", "b");
     }
 
     private void setNodeClockOffsets(Duration offset) {
