@@ -1,5 +1,4 @@
 package io.varve.table;
-import io.varve.protocol.v1.ColumnBounds;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -7,6 +6,7 @@ import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
 import io.varve.client.CommitBuilder;
 import io.varve.client.Snapshot;
+import io.varve.protocol.v1.ColumnBounds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -175,9 +175,13 @@ final class TableEdit {
                                         base == null ? RowBounds.ALL : RowBounds.ofRanges(base, filter.ranges())),
                         Stream.ofNullable(keys == null ? null : keys.getBounds()))
                 .reduce(RowBounds::extendBy);
-        selected.ifPresent(bounds -> commit.expectNoInsertion(name, readVersion, addKeyHashes(bounds.toMessages(bounds), filters.isEmpty())));
+        selected.ifPresent(bounds -> commit.expectNoInsertion(
+                name, readVersion, addKeyHashes(bounds.toMessages(bounds), filters.isEmpty())));
         if (newRowBounds != null) {
-            commit.declareInsertion(name, newBlockCount, addKeyHashes(newRowBounds.toMessages(selected.orElse(RowBounds.ALL)), writers.size() == 1));
+            commit.declareInsertion(
+                    name,
+                    newBlockCount,
+                    addKeyHashes(newRowBounds.toMessages(selected.orElse(RowBounds.ALL)), writers.size() == 1));
         }
     }
 

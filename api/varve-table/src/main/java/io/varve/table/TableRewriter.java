@@ -1,10 +1,8 @@
 package io.varve.table;
-import java.util.concurrent.ConcurrentHashMap;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.protocol.Limits;
@@ -19,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -129,7 +128,10 @@ final class TableRewriter {
         List<BlockInfo> needed = new ArrayList<>();
         for (BlockInfo block : unseen) {
             BitSet matches = keyMatches.get(block.getId());
-            if (matches != null && writesAllColumns && matches.cardinality() == BlockStatistics.ofBlock(base.getName(), block).rowCount()) {
+            if (matches != null
+                    && writesAllColumns
+                    && matches.cardinality()
+                            == BlockStatistics.ofBlock(base.getName(), block).rowCount()) {
                 progress.removedBlockIds.add(block.getId());
                 deletedRowCount += matches.cardinality();
             } else if (matches == null || !matches.isEmpty()) {
@@ -141,7 +143,9 @@ final class TableRewriter {
                         schema, base.mapToStoredColumns(schema), block -> blocks.addCopy(base.getName(), block))) {
             for (RowBlock block : base.readBlocks(needed)) {
                 BitSet deleted = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
-                BitSet replaced = keys == null ? new BitSet() : keyMatches.computeIfAbsent(block.getInfo().getId(), id -> keys.matchRows(block));
+                BitSet replaced = keys == null
+                        ? new BitSet()
+                        : keyMatches.computeIfAbsent(block.getInfo().getId(), id -> keys.matchRows(block));
                 replaced.andNot(deleted);
                 deleted.or(replaced);
                 if (deleted.isEmpty() && !edit.isCompacted()) {
@@ -168,13 +172,14 @@ final class TableRewriter {
     /** Returns the replaced rows by block id, or nothing if fetching the whole blocks is cheaper or needed anyway. */
     private static Map<Long, BitSet> matchKeyColumns(TableEdit edit, TableSnapshot base, List<BlockInfo> candidates) {
         UpsertKeys keys = edit.getKeys();
-Map<Long, BitSet> matches = new ConcurrentHashMap<>();
+        Map<Long, BitSet> matches = new ConcurrentHashMap<>();
         if (keys == null
                 || !edit.getFilters().isEmpty()
                 || candidates.stream().mapToLong(BlockInfo::getStoredSize).sum() <= MAX_SPECULATIVE_BYTES) {
             return matches;
         }
-        for (List<RowBlock> group : Iterables.partition(base.readBlocks(candidates, keys.getSchema().columns()), PARALLEL_BLOCK_COUNT)) {
+        for (List<RowBlock> group :
+                Iterables.partition(base.readBlocks(candidates, keys.getSchema().columns()), PARALLEL_BLOCK_COUNT)) {
             group.parallelStream().forEach(block -> matches.put(block.getInfo().getId(), keys.matchRows(block)));
         }
         return matches;

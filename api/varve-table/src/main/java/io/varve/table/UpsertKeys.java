@@ -1,7 +1,4 @@
 package io.varve.table;
-import io.varve.protocol.v1.ColumnBounds;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +9,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.varve.protocol.v1.ColumnBounds;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -99,7 +99,8 @@ final class UpsertKeys {
         RowBounds added = new RowBounds(Maps.filterKeys(statistics.bounds(), orderedNames::contains));
         bounds = bounds == null ? added : bounds.extendBy(added);
         if (hashes.size() <= MAX_SENT_HASH_COUNT) {
-            hashKeys(Hashing.xxh3_128(), arrays).forEach(hash -> sentHashes.add(requireNonNull(hash).getAsInt()));
+            hashKeys(Hashing.xxh3_128(), arrays)
+                    .forEach(hash -> sentHashes.add(requireNonNull(hash).getAsInt()));
         }
         if (hashes.size() > MAX_SORTED_KEY_COUNT) {
             sortKeys.clear();
@@ -116,7 +117,13 @@ final class UpsertKeys {
             return bounds;
         }
         String name = "\0" + Hashing.xxh3_64().hashCharsToLong(String.join("\0", storedNames));
-        return Stream.concat(bounds.stream(), Stream.of(ColumnBounds.newBuilder().setColumn(name).addAllHashes(sentHashes).build())).toList();
+        return Stream.concat(
+                        bounds.stream(),
+                        Stream.of(ColumnBounds.newBuilder()
+                                .setColumn(name)
+                                .addAllHashes(sentHashes)
+                                .build()))
+                .toList();
     }
 
     /** Returns false only if {@code block} has none of the keys. */
@@ -137,7 +144,9 @@ final class UpsertKeys {
     BitSet matchRows(RowBlock block) {
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot rows = block.readRows(keySchema.columns(), allocator)) {
-List<@Nullable HashValue128> keys = hashKeys(hasher, rows.getFieldVectors().stream().map(ArrowArray::ofVector).toList());
+            List<@Nullable HashValue128> keys = hashKeys(
+                    hasher,
+                    rows.getFieldVectors().stream().map(ArrowArray::ofVector).toList());
             BitSet matches = new BitSet();
             for (int row = 0; row < block.getRowCount(); row++) {
                 HashValue128 hash = keys.get(row);
@@ -182,12 +191,15 @@ List<@Nullable HashValue128> keys = hashKeys(hasher, rows.getFieldVectors().stre
                         ? requireNonNull(SortKeys.createKeyEncoder(array))
                         : array::getBytes)
                 .toList();
-List<@Nullable HashValue128> result = new ArrayList<>(arrays.get(0).length());
-for (int row = 0; row < arrays.get(0).length(); row++) { result.add(hashKey(hasher, arrays, readers, row)); }
-return result;
+        List<@Nullable HashValue128> result = new ArrayList<>(arrays.get(0).length());
+        for (int row = 0; row < arrays.get(0).length(); row++) {
+            result.add(hashKey(hasher, arrays, readers, row));
+        }
+        return result;
     }
 
-    private static @Nullable HashValue128 hashKey(Hasher128 hasher, List<ArrowArray> arrays, List<IntFunction<byte[]>> readers, int row) {
+    private static @Nullable HashValue128 hashKey(
+            Hasher128 hasher, List<ArrowArray> arrays, List<IntFunction<byte[]>> readers, int row) {
         byte[] key = {};
         for (int index = 0; index < arrays.size(); index++) {
             if (arrays.get(index).isNull(row)) {

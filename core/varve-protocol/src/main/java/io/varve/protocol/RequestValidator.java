@@ -206,7 +206,9 @@ public final class RequestValidator {
         long contentBytes = 0;
         for (TableChange change : changes) {
             validateChange(change);
-            metadataBytes += change.getMetadata().size() + change.getInsertion().getSerializedSize() + change.getNoInsertion().getSerializedSize();
+            metadataBytes += change.getMetadata().size()
+                    + change.getInsertion().getSerializedSize()
+                    + change.getNoInsertion().getSerializedSize();
             checkArgument(tables.add(change.getTable()), "Table '%s' has more than one change", change.getTable());
             for (NewBlock block : change.getAddedBlocksList()) {
                 validateBlock(block, isUploaded);

@@ -1,9 +1,4 @@
 package io.varve.table;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
-import java.util.Comparator;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Tag;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,9 +7,14 @@ import io.varve.client.AlreadyCommittedException;
 import io.varve.client.Database;
 import io.varve.client.OffsetConflictException;
 import io.varve.protocol.v1.Request;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class TableTransactionTest extends TransactionTestBase {
@@ -67,7 +67,7 @@ class TableTransactionTest extends TransactionTestBase {
         }
         beforeCommits.add(() -> {
             upsertRows(database, listRows(45, 55, 1));
-upsertRows(database, listRows(15, 16, 1));
+            upsertRows(database, listRows(15, 16, 1));
             deleteIds(database, 30, 35);
             appendRows(database, List.of(new Row(-1, 1), new Row(100, 1)));
         });
@@ -126,16 +126,28 @@ upsertRows(database, listRows(15, 16, 1));
     @Tag("slow")
     void largeUpsertReplacesWholeAndPartialBlocks() {
         SplittableRandom random = new SplittableRandom(1);
-        List<Row> rows = LongStream.range(0, 2_000_000).mapToObj(id -> new Row(id, random.nextLong())).toList();
+        List<Row> rows = LongStream.range(0, 2_000_000)
+                .mapToObj(id -> new Row(id, random.nextLong()))
+                .toList();
         LongPredicate isReplaced = id -> (id >= 100_000 && id < 600_000) || id == 1_999_000;
         appendRows(database, rows);
 
-        RewriteResult result = upsertRows(database, LongStream.range(0, rows.size()).filter(isReplaced).mapToObj(id -> new Row(id, 0)).toList());
+        RewriteResult result = upsertRows(
+                database,
+                LongStream.range(0, rows.size())
+                        .filter(isReplaced)
+                        .mapToObj(id -> new Row(id, 0))
+                        .toList());
 
         assertThat(result.deletedRowCount()).isEqualTo(500_001);
         assertThat(result.removedBlockCount()).isEqualTo(4);
-        assertThat(readRows().stream().sorted(Comparator.comparingLong(Row::id)).mapToLong(Row::value).toArray())
-            .isEqualTo(rows.stream().mapToLong(row -> isReplaced.test(row.id()) ? 0 : row.value()).toArray());
+        assertThat(readRows().stream()
+                        .sorted(Comparator.comparingLong(Row::id))
+                        .mapToLong(Row::value)
+                        .toArray())
+                .isEqualTo(rows.stream()
+                        .mapToLong(row -> isReplaced.test(row.id()) ? 0 : row.value())
+                        .toArray());
     }
 
     @Test

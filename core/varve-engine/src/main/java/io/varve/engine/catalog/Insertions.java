@@ -1,7 +1,4 @@
 package io.varve.engine.catalog;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
@@ -15,9 +12,12 @@ import io.varve.protocol.v1.ColumnBounds;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NoInsertion;
 import io.varve.protocol.v1.TableChange;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Detects the conflict that no removed block reveals: two commits that each insert rows that the other would replace. */
 final class Insertions {
@@ -30,8 +30,11 @@ final class Insertions {
 
     private record Selection(ByteString lower, ByteString upper, Set<Integer> hashes) {
         boolean overlaps(InsertionEntry.Bounds inserted) {
-            return ORDER.compare(lower, inserted.getUpper()) <= 0 && ORDER.compare(upper, inserted.getLower()) >= 0
-                && (hashes.isEmpty() || inserted.getHashesCount() == 0 || !Collections.disjoint(hashes, inserted.getHashesList()));
+            return ORDER.compare(lower, inserted.getUpper()) <= 0
+                    && ORDER.compare(upper, inserted.getLower()) >= 0
+                    && (hashes.isEmpty()
+                            || inserted.getHashesCount() == 0
+                            || !Collections.disjoint(hashes, inserted.getHashesList()));
         }
     }
 
@@ -54,7 +57,8 @@ final class Insertions {
                 entry.addBoundsBuilder()
                         .setColumn(bounds.getColumn())
                         .setLower(bounds.getLower())
-                        .setUpper(bounds.getUpper()).addAllHashes(bounds.getHashesList());
+                        .setUpper(bounds.getUpper())
+                        .addAllHashes(bounds.getHashesList());
             }
             INSERTIONS.put(
                     decision.getBatch(),
@@ -72,7 +76,11 @@ final class Insertions {
             return true;
         }
         Map<String, Selection> selected = new HashMap<>();
-        condition.getBoundsList().forEach(bounds -> selected.put(bounds.getColumn(), new Selection(bounds.getLower(), bounds.getUpper(), new HashSet<>(bounds.getHashesList()))));
+        condition
+                .getBoundsList()
+                .forEach(bounds -> selected.put(
+                        bounds.getColumn(),
+                        new Selection(bounds.getLower(), bounds.getUpper(), new HashSet<>(bounds.getHashesList()))));
         Cursor cursor = view.scan(
                 Family.INSERTIONS,
                 VersionedEntries.encodeKey(tableKey, database.getVersion() + 1),
@@ -89,8 +97,8 @@ final class Insertions {
 
     private static boolean overlaps(InsertionEntry entry, Map<String, Selection> selected) {
         return entry.getBoundsList().stream().allMatch(inserted -> {
-Selection selection = selected.get(inserted.getColumn());
- return selection == null || selection.overlaps(inserted);
+            Selection selection = selected.get(inserted.getColumn());
+            return selection == null || selection.overlaps(inserted);
         });
     }
 }

@@ -49,7 +49,8 @@ final class RetentionScenarioTest extends ScenarioTestBase {
 
         awaitErasure(await(database.getErasureAsync()));
 
-        assertThat(await(await(database.getSnapshotAsync()).getOffsetAsync("topic/0"))).isEqualTo(5);
+        assertThat(await(await(database.getSnapshotAsync()).getOffsetAsync("topic/0")))
+                .isEqualTo(5);
     }
 
     private void awaitErasure(Erasure erasure) {

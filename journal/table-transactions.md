@@ -1,0 +1,50 @@
+# How table transactions detect conflicts
+
+**Problem.** Release 0.1.0 had no upsert, and a correction took a delete and an import, with missing rows in between. A commit conflicts
+if a block that it removes is gone, but two upserts of a new key remove nothing, so both would add it.
+
+| Option | Verdict |
+|---|---|
+| Require an unchanged table | Not built. Every append would restart every upsert |
+| The leader compares the metadata of all newer blocks | Not built. It would parse the table format, and its work would grow with the append rate |
+| Record deleted keys, and merge on read | Not built. Upserts would never conflict, but every scan would pay, and `count(*)` would need blocks |
+| **A transaction declares the bounds of its new rows, and of those that it selects** | Chosen. The leader compares byte ranges of the transactions since the snapshot, and an append records nothing |
+
+Appends, deletes and compaction are now transactions of one operation, so there is one retry loop. New rows are staged once. Copies of kept
+rows follow a savepoint, and are rolled back only if a rewritten block is gone.
+
+A restarted delete used to count every block of a version that also removed blocks as a copy, so it would have deleted upserted rows. The
+manifest now says how many of a table's added blocks hold new rows.
+
+A repeated key in one upsert is an error, because keeping the last row would silently lose data after a wrong choice of key column. A delete
+cannot follow the transaction's own rows, because staged blocks cannot be read back.
+
+## Timings
+
+These are indications from a shared machine: one node, the simulator's `s3` profile, and a client on 4 cores. The load average was about 45
+for the first version and 21 for the second, so compare each figure with its append. Times are medians (ranges) of at least three runs.
+
+| Java, three columns | Bounds only | With key hashes and one matching pass |
+|---|---|---|
+| Append 10 rows | 101 ms (60-174) | 92 ms (71-181) |
+| Upsert 10 of 1,500 rows | 145 ms (115-288) | 130 ms (99-276) |
+| Append 10 million rows | 1.7 s (1.6-2.7) | 1.3 s (1.3-1.7) |
+| Upsert 1 of them | 224 ms (167-297) | 190 ms (142-215) |
+| Upsert 1,000 scattered ones | 3.9 s (3.1-4.1) | 1.5 s (1.4-1.5) |
+| Upsert all | 11.8 s (10.9-12.9) | 4.3 s (4.0-4.4) |
+| 16 writers, disjoint key ranges, one run | 104 upserts/s | 114 upserts/s |
+| 16 writers, random new keys, one run | 9.6 upserts/s | 129 upserts/s |
+| 16 writers, one key, one run | 9.6 upserts/s | 10.3 upserts/s; the slowest took 5.6 s |
+
+| CSV import, in seconds | Append | `--upsert-key` | `--replace-where` |
+|---|---|---|---|
+| 1,500 rows | 1.3 (1.3-1.4) | 1.3 (1.3-1.4) | 1.5 (1.4-1.5) |
+| 3 million rows, two matching passes | 3.9 (3.8-4.0) | 8.1 (6.0-9.0) | 4.9 (4.8-5.0) |
+| 3 million rows, one matching pass | 2.9 (2.8-3.2) | 4.1 (3.9-4.1) | Not repeated |
+
+**Bounds alone were not enough.** Random keys span the whole range, so writers with no common key ran as slowly as writers of one key.
+Upserts of up to 2,000 rows now also send 32-bit hashes. A false match costs only a retry.
+
+A large upsert matched keys once to choose blocks and again to copy them, and fetched blocks that it replaced whole. It now does neither.
+
+Writers that change different rows of one block still conflict, and take turns.
