@@ -4,7 +4,7 @@ Most of the node's mechanisms below were [later replaced](flow-control.md).
 
 **Problem.** Queues were bounded only in bytes. At three times its capacity a cluster filled its heap, clients re-sent,
 and nodes took each other's shards. All figures are single runs of `bench overload`; unless stated, the machine was busy
-with other work (load average 25 to 75). [Scale](release-0.1.0-figures.md#overload) has today's results.
+with other work (load average 25 to 75). [Scale](release-0.1.0-figures.md#overload) has the results of 0.1.0.
 
 | Part | Before | After |
 |---|---|---|
