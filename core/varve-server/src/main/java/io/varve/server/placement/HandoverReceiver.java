@@ -1,5 +1,7 @@
 package io.varve.server.placement;
 
+import io.varve.protocol.v1.NodeLatencies;
+
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CompleteHandover;
 import io.varve.protocol.v1.PeerResponse;
@@ -45,18 +47,23 @@ record HandoverReceiver(ClusterView view, Heartbeat heartbeat, HealthMonitor hea
         });
     }
 
+    /**
+     * The sender compared itself with older figures, so a fresh write must show that the store is not slow for all. A
+     * stalled log counts only if this node has had no recent trouble, because logs recover from an outage at different times.
+     */
+    private CompletableFuture<Boolean> verifyDegradation(NodeLatencies sender) {
+        return heartbeat.verifyStoreHealth()
+                .thenApply(isHealthy -> health.isMuchFasterThan(isHealthy ? sender : sender.toBuilder().clearLogStallMs().build()));
+    }
+
     private CompletableFuture<Boolean> checkReason(PrepareHandover request) {
         if (!isEligible.getAsBoolean()) {
             return CompletableFuture.completedFuture(false);
         }
-        // The sender compared itself with older figures. A fresh write shows whether the store is slow for all.
         return switch (request.getReason()) {
             case SHUTDOWN -> CompletableFuture.completedFuture(true);
             case STORE_IMPAIRED -> heartbeat.verifyStoreHealth();
-            case DEGRADED ->
-                heartbeat
-                        .verifyStoreHealth()
-                        .thenApply(isHealthy -> isHealthy && health.isMuchFasterThan(request.getSenderLatencies()));
+            case DEGRADED -> verifyDegradation(request.getSenderLatencies());
             case REBALANCING, UNRECOGNIZED -> CompletableFuture.completedFuture(!health.isOverloaded());
         };
     }

@@ -17,7 +17,6 @@ import java.util.List;
  */
 public record EventSchedule(LoadSpec spec, Window calm, List<Phase> phases) {
     private static final int CRASH_SECONDS = 3;
-    private static final int RESTART_INTERVAL_SECONDS = 8;
     private static final int MAX_BURST_SECONDS = 10;
     private static final double BURST_FACTOR = 1.5;
     private static final int MAX_SECONDS = 3600;
@@ -38,7 +37,7 @@ public record EventSchedule(LoadSpec spec, Window calm, List<Phase> phases) {
             int startSecond = factors.size();
             int seconds = switch (event) {
                 case CRASH, SECOND_CRASH -> CRASH_SECONDS;
-                case ROLLING_RESTART -> nodeCount * RESTART_INTERVAL_SECONDS;
+                case ROLLING_RESTART -> (nodeCount - 1) * recoverySeconds;
                 case BURST -> Math.min(MAX_BURST_SECONDS, faultSeconds);
                 default -> faultSeconds;
             };
