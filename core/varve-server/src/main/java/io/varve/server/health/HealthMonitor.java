@@ -1,5 +1,7 @@
 package io.varve.server.health;
 
+import com.google.common.primitives.Longs;
+
 import com.google.common.primitives.Ints;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
@@ -18,6 +20,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class HealthMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+
+    /** A new process is slow while it loads classes and opens connections. */
+    private static final long STARTUP_MILLIS = 3000;
 
     private static final long DEGRADATION_MILLIS = 500;
     private static final long RECOVERY_MILLIS = 2000;
@@ -52,9 +57,10 @@ public final class HealthMonitor {
     private boolean isDegraded;
     private long lastCheckMillis;
 
-    /** When the latencies last agreed with {@link #isDegraded}. */
-    private long lastAgreementMillis;
+    /** Grows while this node is an outlier, and shrinks half as fast otherwise, so an intermittent fault counts too. */
+    private long outlierMillis;
 
+    private long lastOutlierMillis;
     private long exclusionMillis;
     private long exclusionEndMillis;
     private long degradationStartMillis;
@@ -157,28 +163,23 @@ public final class HealthMonitor {
     }
 
     private void updateDegradation(long nowMillis) {
-        Optional<String> outlier = cpuUtilization < HIGH_CPU_UTILIZATION ? describeOutlier() : Optional.empty();
+        Optional<String> outlier = nowMillis >= STARTUP_MILLIS && cpuUtilization < HIGH_CPU_UTILIZATION ? describeOutlier() : Optional.empty();
         if (outlier.isPresent()) {
             outlierLatencies = latencies;
+            lastOutlierMillis = nowMillis;
         }
         // A slow leader is better than none.
         isDegraded = isDegraded && membership.getActivePeerFraction() > 0;
         // One sample after a pause of this process says nothing about the time in between.
-        if (outlier.isPresent() == isDegraded || nowMillis - lastCheckMillis >= DEGRADATION_MILLIS) {
-            lastAgreementMillis = nowMillis;
-        } else if (outlier.isPresent()
-                && nowMillis - lastAgreementMillis >= DEGRADATION_MILLIS
-                && membership.getActivePeerFraction() >= 0.5) {
+        long elapsedMillis = Math.min(nowMillis - lastCheckMillis, DEGRADATION_MILLIS / 3);
+        outlierMillis = Longs.constrainToRange(outlierMillis + (outlier.isPresent() ? elapsedMillis : -elapsedMillis / 2), 0, DEGRADATION_MILLIS);
+        if (!isDegraded && outlier.isPresent() && outlierMillis == DEGRADATION_MILLIS && membership.getActivePeerFraction() >= 0.5) {
             LOGGER.warn("This node is degraded: {}", outlier.get());
             isDegraded = true;
             degradationStartMillis = nowMillis;
-            lastAgreementMillis = nowMillis;
-        } else if (isDegraded
-                && nowMillis - lastAgreementMillis >= RECOVERY_MILLIS
-                && nowMillis >= exclusionEndMillis) {
+        } else if (isDegraded && nowMillis - lastOutlierMillis >= RECOVERY_MILLIS && nowMillis >= exclusionEndMillis) {
             LOGGER.info("This node is no longer degraded");
             isDegraded = false;
-            lastAgreementMillis = nowMillis;
         }
     }
 

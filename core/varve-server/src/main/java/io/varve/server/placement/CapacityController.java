@@ -27,6 +27,8 @@ final class CapacityController {
 
     private static final int INITIAL_SHARE_DIVISOR = 8;
     private static final double MAX_GROWTH_FACTOR = 2;
+    private static final int NEGLIGIBLE_DELAY_MILLIS = 2;
+    private static final double MIN_GROWTH_SHARE = 0.25;
     private static final double MIN_CPU_UTILIZATION = 0.01;
     private static final double MAX_CPU_UTILIZATION = 0.85;
     private static final double MIN_RELATIVE_CHANGE = 0.1;
@@ -141,6 +143,10 @@ final class CapacityController {
         double headroom = MAX_CPU_UTILIZATION / Math.max(MIN_CPU_UTILIZATION, health.getCpuUtilization()) - 1;
         // Far below its share, a node spends most of its CPU time on work that does not grow with its weight.
         double cpuBound = (double) weight + headroom * (double) Longs.max(weight, share / 2, placement.getMinWeight());
+        // The compiler of a new process fills idle CPUs, which matters only if other tasks have to wait.
+        if (weight < share && health.getLatencies().getSchedulingDelayMs() <= NEGLIGIBLE_DELAY_MILLIS) {
+            cpuBound = Math.max(cpuBound, (double) weight + MIN_GROWTH_SHARE * (double) share);
+        }
         double growthBound = Math.max(MAX_GROWTH_FACTOR * (double) Math.max(weightLimit, weight), (double)
                 Math.max(share / INITIAL_SHARE_DIVISOR, placement.getMinWeight()));
         double estimate = Math.max(1, Math.min(cpuBound, growthBound));
