@@ -8,7 +8,7 @@ import java.util.Optional;
 enum LatencyKind {
     STORE_WRITE("store write latency", 50),
     LOG_STALL("age of the oldest unconfirmed log write", 400),
-    SCHEDULING_DELAY("scheduling delay", 30),
+    SCHEDULING_DELAY("scheduling delay", 10),
     ROUND_TRIP("round trip to other nodes", 75);
 
     private static final long OUTLIER_FACTOR = 2;

@@ -48,12 +48,12 @@ record HandoverReceiver(ClusterView view, Heartbeat heartbeat, HealthMonitor hea
     }
 
     /**
-     * The sender compared itself with older figures, so a fresh write must show that the store is not slow for all. A
-     * stalled log counts only if this node has had no recent trouble, because logs recover from an outage at different times.
+     * The sender compared itself with older figures, so a fresh write must show that the store is not slow for all. Its
+     * store latencies count only if this node's own have been low for some time, because nodes recover at different times.
      */
     private CompletableFuture<Boolean> verifyDegradation(NodeLatencies sender) {
         return heartbeat.verifyStoreHealth()
-                .thenApply(isHealthy -> health.isMuchFasterThan(isHealthy ? sender : sender.toBuilder().clearLogStallMs().build()));
+                .thenApply(isHealthy -> health.isMuchFasterThan(isHealthy ? sender : sender.toBuilder().clearLogStallMs().clearStoreWriteMs().build()));
     }
 
     private CompletableFuture<Boolean> checkReason(PrepareHandover request) {

@@ -13,7 +13,8 @@ public record PlacementOptions(int minLeaderCount, int targetLoad) {
     /** More load on one node would make its failure delay too many commits. */
     static final int MAX_DEFAULT_LOAD = 15_000;
 
-    private static final int DEFAULT_LOAD_PER_CPU = 2_500;
+    /** Over a real network, this keeps a CPU about half busy. */
+    private static final int DEFAULT_LOAD_PER_CPU = 1_500;
 
     public static final PlacementOptions DEFAULT = new PlacementOptions(
             3,
