@@ -20,7 +20,8 @@ could show either: `failover` runs on 32 idle cores, where a new JVM compiles fo
 
 These are single runs at a quarter of the load: 10,000 commits/s on 3,000 databases and 11 CPUs of a 32-core machine. Other
 work kept its load average between 22 and 36, and ran on the nodes' CPUs too. They show that each case reproduces, and
-no more: even the calm p99 of `disturbance --nodes 4 --cpus 2` was 1,256 ms.
+no more: even the calm p99 of `disturbance --nodes 4 --cpus 2` was 1,256 ms. The rolling restart then stopped a node every 8 s.
+That is less than a node on two CPUs needs to become ready, so it now uses the recovery time of 15 s.
 
 | Event | Slowest commit, ms | Slowest read, ms | The node led no shard after |
 |---|---|---|---|

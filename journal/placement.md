@@ -1,5 +1,7 @@
 # Placement and failure detection without a master
 
+The choice of leaders and standbys described here was replaced by [placement by load](load-placement.md).
+
 ## Problem
 
 Writes may stall for at most 250 ms after SIGTERM, 350 ms after SIGKILL and 1 s after a pause or a partition. The store

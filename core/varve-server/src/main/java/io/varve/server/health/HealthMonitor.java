@@ -1,8 +1,7 @@
 package io.varve.server.health;
 
-import com.google.common.primitives.Longs;
-
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.NodeLatencies;
@@ -42,6 +41,11 @@ public final class HealthMonitor {
     private static final double HIGH_CPU_UTILIZATION = 0.8;
 
     private static final int OVERLOAD_DELAY_MILLIS = 20;
+
+    /** On saturated CPUs, backlogs build up in single event loops and sockets, while a new task still starts soon. */
+    private static final int SATURATED_DELAY_MILLIS = 2;
+
+    private static final double SATURATED_CPU_UTILIZATION = 0.95;
     private static final int SUSPICIOUS_STALL_MILLIS = 500;
     private static final int FAILED_LOG_STALL_MILLIS = 2000;
 
@@ -121,7 +125,8 @@ public final class HealthMonitor {
 
     /** Returns whether tasks wait too long for a thread, whatever other nodes see. */
     public boolean isOverloaded() {
-        return latencies.getSchedulingDelayMs() >= OVERLOAD_DELAY_MILLIS;
+        return latencies.getSchedulingDelayMs()
+                >= (cpuUtilization >= SATURATED_CPU_UTILIZATION ? SATURATED_DELAY_MILLIS : OVERLOAD_DELAY_MILLIS);
     }
 
     /** Returns the share of its CPUs that this process has used recently. */
@@ -163,7 +168,9 @@ public final class HealthMonitor {
     }
 
     private void updateDegradation(long nowMillis) {
-        Optional<String> outlier = nowMillis >= STARTUP_MILLIS && cpuUtilization < HIGH_CPU_UTILIZATION ? describeOutlier() : Optional.empty();
+        Optional<String> outlier = nowMillis >= STARTUP_MILLIS && cpuUtilization < HIGH_CPU_UTILIZATION
+                ? describeOutlier()
+                : Optional.empty();
         if (outlier.isPresent()) {
             outlierLatencies = latencies;
             lastOutlierMillis = nowMillis;
@@ -172,8 +179,12 @@ public final class HealthMonitor {
         isDegraded = isDegraded && membership.getActivePeerFraction() > 0;
         // One sample after a pause of this process says nothing about the time in between.
         long elapsedMillis = Math.min(nowMillis - lastCheckMillis, DEGRADATION_MILLIS / 3);
-        outlierMillis = Longs.constrainToRange(outlierMillis + (outlier.isPresent() ? elapsedMillis : -elapsedMillis / 2), 0, DEGRADATION_MILLIS);
-        if (!isDegraded && outlier.isPresent() && outlierMillis == DEGRADATION_MILLIS && membership.getActivePeerFraction() >= 0.5) {
+        outlierMillis = Longs.constrainToRange(
+                outlierMillis + (outlier.isPresent() ? elapsedMillis : -elapsedMillis / 2), 0, DEGRADATION_MILLIS);
+        if (!isDegraded
+                && outlier.isPresent()
+                && outlierMillis == DEGRADATION_MILLIS
+                && membership.getActivePeerFraction() >= 0.5) {
             LOGGER.warn("This node is degraded: {}", outlier.get());
             isDegraded = true;
             degradationStartMillis = nowMillis;

@@ -37,8 +37,9 @@ public final class ClusterView {
             .thenComparingLong(Member::getRevision);
 
     /** Nodes that read a new epoch from root each carry over the load that they knew, so revision 0 is not unique. */
-    private static final Comparator<ShardLeader> LEADER_PRECEDENCE =
-            Comparator.comparingLong(ShardLeader::getEpoch).thenComparingLong(ShardLeader::getRevision).thenComparingInt(ShardLeader::getLoad);
+    private static final Comparator<ShardLeader> LEADER_PRECEDENCE = Comparator.comparingLong(ShardLeader::getEpoch)
+            .thenComparingLong(ShardLeader::getRevision)
+            .thenComparingInt(ShardLeader::getLoad);
 
     private final ControlLoop loop;
     private final Runnable changeListener;
@@ -268,6 +269,10 @@ public final class ClusterView {
     }
 
     private static long hashLeader(ShardLeader leader) {
-        return Hashing.xxh3_64().hashLongLongLongToLong(((long) leader.getLoad() << Integer.SIZE) | leader.getShard(), leader.getEpoch(), leader.getRevision());
+        return Hashing.xxh3_64()
+                .hashLongLongLongToLong(
+                        ((long) leader.getLoad() << Integer.SIZE) | leader.getShard(),
+                        leader.getEpoch(),
+                        leader.getRevision());
     }
 }

@@ -27,8 +27,7 @@ final class CapacityController {
 
     private static final int INITIAL_SHARE_DIVISOR = 8;
     private static final double MAX_GROWTH_FACTOR = 2;
-    private static final int NEGLIGIBLE_DELAY_MILLIS = 2;
-    private static final double MIN_GROWTH_SHARE = 0.25;
+    private static final int NEGLIGIBLE_DELAY_MILLIS = 1;
     private static final double MIN_CPU_UTILIZATION = 0.01;
     private static final double MAX_CPU_UTILIZATION = 0.85;
     private static final double MIN_RELATIVE_CHANGE = 0.1;
@@ -145,7 +144,8 @@ final class CapacityController {
         double cpuBound = (double) weight + headroom * (double) Longs.max(weight, share / 2, placement.getMinWeight());
         // The compiler of a new process fills idle CPUs, which matters only if other tasks have to wait.
         if (weight < share && health.getLatencies().getSchedulingDelayMs() <= NEGLIGIBLE_DELAY_MILLIS) {
-            cpuBound = Math.max(cpuBound, (double) weight + MIN_GROWTH_SHARE * (double) share);
+            long step = share / INITIAL_SHARE_DIVISOR;
+            cpuBound = Math.max(cpuBound, (double) (Longs.constrainToRange(weightLimit, weight, weight + step) + step));
         }
         double growthBound = Math.max(MAX_GROWTH_FACTOR * (double) Math.max(weightLimit, weight), (double)
                 Math.max(share / INITIAL_SHARE_DIVISOR, placement.getMinWeight()));

@@ -1,9 +1,8 @@
 package io.varve.server.placement;
 
-import io.varve.protocol.v1.NodeLatencies;
-
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CompleteHandover;
+import io.varve.protocol.v1.NodeLatencies;
 import io.varve.protocol.v1.PeerResponse;
 import io.varve.protocol.v1.PrepareHandover;
 import io.varve.protocol.v1.ViewEntries;
@@ -52,8 +51,15 @@ record HandoverReceiver(ClusterView view, Heartbeat heartbeat, HealthMonitor hea
      * store latencies count only if this node's own have been low for some time, because nodes recover at different times.
      */
     private CompletableFuture<Boolean> verifyDegradation(NodeLatencies sender) {
-        return heartbeat.verifyStoreHealth()
-                .thenApply(isHealthy -> health.isMuchFasterThan(isHealthy ? sender : sender.toBuilder().clearLogStallMs().clearStoreWriteMs().build()));
+        return heartbeat
+                .verifyStoreHealth()
+                .thenApply(isHealthy -> health.isMuchFasterThan(
+                        isHealthy
+                                ? sender
+                                : sender.toBuilder()
+                                        .clearLogStallMs()
+                                        .clearStoreWriteMs()
+                                        .build()));
     }
 
     private CompletableFuture<Boolean> checkReason(PrepareHandover request) {

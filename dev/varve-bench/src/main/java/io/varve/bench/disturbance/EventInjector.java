@@ -68,7 +68,8 @@ record EventInjector(LocalCluster cluster, ProxyNetwork network, CpuAssignment c
     private void restartNodes(Window window) {
         List<ServerProcess> nodes = cluster.getNodes();
         for (int index = 0; index < nodes.size(); index++) {
-            clock.waitUntil(window.startMicros() + (window.endMicros() - window.startMicros()) * index / (nodes.size() - 1));
+            clock.waitUntil(
+                    window.startMicros() + (window.endMicros() - window.startMicros()) * index / (nodes.size() - 1));
             ServerProcess node = nodes.get(index);
             node.getProcess().terminate();
             node.getProcess().waitForExit(EXIT_TIMEOUT);
