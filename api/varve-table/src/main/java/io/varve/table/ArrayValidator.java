@@ -60,7 +60,7 @@ final class ArrayValidator {
                         childLength);
             }
         } else if (array.getType() instanceof ArrowType.FixedSizeBinary bytes) {
-            // Arrow's layouts truncate a bit width to 16 bits.
+            // Arrow's layout has a wrong bit width for very wide values.
             checkArgument(bytes.getByteWidth() > 0, "values of %s bytes", bytes.getByteWidth());
             checkSize(array.getValues(), 8 * Math.min(length * bytes.getByteWidth(), Integer.MAX_VALUE));
         } else if (!array.isVariableWidth() && array.children().isEmpty()) {

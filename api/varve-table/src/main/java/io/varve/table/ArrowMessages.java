@@ -1,5 +1,8 @@
 package io.varve.table;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
+import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.ByteBuffer;
@@ -20,6 +23,9 @@ final class ArrowMessages {
     private static final int CONTINUATION_MARKER = -1;
     private static final int MIN_ENTRY_BYTES = 8;
 
+    /** Every block repeats its schema, which takes longer to parse than the rest of a small one. */
+    private static final Cache<ByteString, Schema> SCHEMAS = CacheBuilder.newBuilder().maximumWeight(1 << 20).weigher((ByteString message, Schema schema) -> message.size()).build();
+
     /** Offsets in a message can repeat or form a cycle, so the decoded size of a schema is limited to its encoded size. */
     private long remainingBytes;
 
@@ -28,7 +34,18 @@ final class ArrowMessages {
     }
 
     static Schema readSchema(ByteBuffer input) {
+        int start = input.position();
         Message message = readMessage(input, MessageHeader.Schema);
+        ByteString bytes = ByteString.copyFrom(input.slice(start, input.position() - start));
+        Schema schema = SCHEMAS.getIfPresent(bytes);
+        if (schema == null) {
+            schema = parseSchema(message);
+            SCHEMAS.put(bytes, schema);
+        }
+        return schema;
+    }
+
+    private static Schema parseSchema(Message message) {
         var schema = (org.apache.arrow.flatbuf.Schema) message.header(new org.apache.arrow.flatbuf.Schema());
         checkArgument(
                 schema.endianness() == Endianness.Little, "the Arrow schema is big-endian; expected little-endian");

@@ -15,6 +15,7 @@ final class BlockBuilder implements AutoCloseable {
     /** With Arrow's framing, fits the stored limit even if incompressible. A change would break replays of keyed appends. */
     static final int TARGET_BYTES = 3_600_000;
 
+    private final BlockSchema schema;
     private final VectorSchemaRoot rows;
     private final List<RowRange> deferredRanges = new ArrayList<>();
     private final List<Column> columns;
@@ -26,8 +27,8 @@ final class BlockBuilder implements AutoCloseable {
 
     BlockBuilder(List<Column> columns, BufferAllocator allocator) {
         this.columns = columns;
-        rows = VectorSchemaRoot.create(
-                new Schema(columns.stream().map(Column::toField).toList()), allocator);
+        schema = BlockSchema.ofColumns(columns);
+        rows = VectorSchemaRoot.create(schema.schema(), allocator);
     }
 
     static boolean fitsOneBlock(VectorSchemaRoot rows) {
@@ -40,7 +41,7 @@ final class BlockBuilder implements AutoCloseable {
         for (int start = 0; start < rows.getRowCount(); ) {
             try (BlockBuilder builder = new BlockBuilder(columns, allocator)) {
                 start += builder.appendRows(rows, start, /* isImmutable= */ false);
-                blocks.add(EncodedBlock.encodeRows(builder.buildRows()));
+                blocks.add(builder.encodeBlock());
             }
         }
         return blocks;
@@ -52,7 +53,7 @@ final class BlockBuilder implements AutoCloseable {
 
     /**
      * Adds as many rows from {@code start} on as fit, and returns their count. An empty block takes at least one. If {@code
-     * source} {@code isImmutable}, it retains the buffers and leaves the copy to {@link #buildRows}.
+     * source} {@code isImmutable}, it retains the buffers and leaves the copy to {@link #encodeBlock}.
      */
     int appendRows(VectorSchemaRoot source, int start, boolean isImmutable) {
         int count = isEmpty() ? 1 : 0;
@@ -77,11 +78,10 @@ final class BlockBuilder implements AutoCloseable {
         return count;
     }
 
-    /** Returns the rows, which are valid until {@link #close}. */
-    VectorSchemaRoot buildRows() {
+    EncodedBlock encodeBlock() {
         copyDeferredRanges();
         rows.setRowCount(rowCount);
-        return rows;
+        return EncodedBlock.encodeRows(schema, rows);
     }
 
     @Override

@@ -16,10 +16,16 @@ final class BlockSections {
     /** Smaller columns gain less from their encodings than their headers cost. */
     private static final int MIN_MEAN_COLUMN_BYTES = 1024;
 
+    /** A smaller block is read whole and soon compacted, and sections take several times as long to encode. */
+    private static final int MIN_CONTENT_BYTES = 32 << 10;
+
     private BlockSections() {}
 
     /** Returns the stored form of {@code content}, which {@link EncodedBlock} wrote. */
     static byte[] compressContent(byte[] content) {
+        if (content.length < MIN_CONTENT_BYTES) {
+            return BlockCodec.compressContent(content);
+        }
         ArrowBlock block = ArrowBlock.parseContent(content, content.length);
         int columnCount = block.getColumns().size();
         if (content.length >= MIN_MEAN_COLUMN_BYTES * columnCount

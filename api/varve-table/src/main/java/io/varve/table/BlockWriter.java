@@ -99,7 +99,7 @@ final class BlockWriter implements AutoCloseable {
         builder = new BlockBuilder(storedColumns, allocator);
         pendingBlocks.add(CompletableFuture.supplyAsync(() -> {
             try (block) {
-                return EncodedBlock.encodeRows(block.buildRows());
+                return block.encodeBlock();
             }
         }));
     }

@@ -1,5 +1,11 @@
 package io.varve.table;
 
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.ArrowBuffer;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.VectorUnloader;
+import java.nio.ByteOrder;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Bytes;
 import io.varve.protocol.BlockCodec;
@@ -17,6 +23,9 @@ import org.apache.arrow.vector.types.pojo.Schema;
 
 /** The content of a block, which is an Arrow IPC stream of one record batch, and its statistics. */
 final class EncodedBlock {
+    /** A marker and the size of the message. The stream ends with a size of zero. */
+    private static final int MESSAGE_PREFIX_BYTES = 8;
+
     final byte[] content;
     final byte[] metadata;
 
@@ -25,18 +34,32 @@ final class EncodedBlock {
         metadata = BlockStatistics.computeMetadata(ArrowBlock.parseContent(content, content.length));
     }
 
-    static EncodedBlock encodeRows(VectorSchemaRoot rows) {
-        // The first pass only measures, so that the second copies each value once.
-        ByteBuffer content = ByteBuffer.allocate(writeStream(rows, bytes -> bytes.position(bytes.limit())));
-        writeStream(rows, content::put);
-        return new EncodedBlock(content.array());
+    static EncodedBlock encodeRows(BlockSchema schema, VectorSchemaRoot rows) {
+        try (ArrowRecordBatch batch = new VectorUnloader(rows).getRecordBatch()) {
+            ByteBuffer message = MessageSerializer.serializeMetadata(batch, IpcOption.DEFAULT);
+            int messageSize = (message.remaining() + 7) & -8;
+            int bodyOffset = schema.message().size() + MESSAGE_PREFIX_BYTES + messageSize;
+            int endOffset = Math.toIntExact(bodyOffset + batch.computeBodyLength());
+            byte[] content = new byte[endOffset + MESSAGE_PREFIX_BYTES];
+            ByteBuffer.wrap(content)
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .put(schema.message().asReadOnlyByteBuffer())
+                    .putInt(MessageSerializer.IPC_CONTINUATION_TOKEN)
+                    .putInt(messageSize)
+                    .put(message)
+                    .putInt(endOffset, MessageSerializer.IPC_CONTINUATION_TOKEN);
+            for (int index = 0; index < batch.getBuffers().size(); index++) {
+                ArrowBuffer range = batch.getBuffersLayout().get(index);
+                batch.getBuffers().get(index).getBytes(0, content, bodyOffset + (int) range.getOffset(), (int) range.getSize());
+            }
+            return new EncodedBlock(content);
+        }
     }
 
     /** Returns the same rows under the names of {@code columns}. */
     EncodedBlock renameColumns(List<Column> columns) {
-        Schema schema = new Schema(columns.stream().map(Column::toField).toList());
         return new EncodedBlock(Bytes.concat(
-                schema.serializeAsMessage(), Arrays.copyOfRange(content, getBatchOffset(), content.length)));
+                BlockSchema.ofColumns(columns).message().toByteArray(), Arrays.copyOfRange(content, getBatchOffset(), content.length)));
     }
 
     private int getBatchOffset() {
@@ -53,30 +76,4 @@ final class EncodedBlock {
                         .toByteArray());
     }
 
-    /** Returns the size of the stream. {@code sink} must consume each buffer fully. */
-    private static int writeStream(VectorSchemaRoot rows, Consumer<ByteBuffer> sink) {
-        WritableByteChannel channel = new WritableByteChannel() {
-            @Override
-            public int write(ByteBuffer bytes) {
-                int size = bytes.remaining();
-                sink.accept(bytes);
-                return size;
-            }
-
-            @Override
-            public boolean isOpen() {
-                return true;
-            }
-
-            @Override
-            public void close() {}
-        };
-        try (ArrowStreamWriter writer = new ArrowStreamWriter(rows, null, channel)) {
-            writer.writeBatch();
-            writer.end();
-            return Math.toIntExact(writer.bytesWritten());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
 }

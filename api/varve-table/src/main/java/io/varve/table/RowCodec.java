@@ -123,7 +123,7 @@ public final class RowCodec {
     }
 
     private static RowPage buildPage(BlockBuilder page) {
-        byte[] frame = BlockCodec.compressContent(EncodedBlock.encodeRows(page.buildRows()).content);
+        byte[] frame = BlockCodec.compressContent(page.encodeBlock().content);
         return RowPage.newBuilder()
                 .setCompressedRows(UnsafeByteOperations.unsafeWrap(frame))
                 .build();

@@ -229,7 +229,7 @@ class TableValidationTest {
 
     private EncodedBlock encodeText(Column column, String... values) {
         try (VectorSchemaRoot rows = parseRows(column, values)) {
-            return EncodedBlock.encodeRows(rows);
+            return EncodedBlock.encodeRows(new BlockSchema(rows.getSchema(), ByteString.copyFrom(rows.getSchema().serializeAsMessage())), rows);
         }
     }
 

@@ -30,6 +30,7 @@ class BenchCommandTest {
     @Test
     void measuresAndVerifiesFleetOnItsOwnCluster() throws IOException {
         Report report = runBench(
+                "fleet --rows --databases 100 --nodes 1 --shards 2",
                 "fleet --uncached-reads 100 --lost-share 0.05 --databases 100 --nodes 1 --shards 2 --node-jvm-option=-Xms128m"
                         + SMALL_LOAD);
 

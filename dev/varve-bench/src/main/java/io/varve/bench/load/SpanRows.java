@@ -1,5 +1,7 @@
 package io.varve.bench.load;
 
+import org.apache.arrow.vector.TimeStampVector;
+import java.nio.ByteBuffer;
 import static io.varve.bench.load.BlockGenerator.ROW_BYTES;
 
 import io.varve.table.Column;
@@ -43,7 +45,10 @@ final class SpanRows {
         ((VarCharVector) rows.getVector("name")).setLastSet(-1);
         for (int index = 0, offset = 0; offset < spans.length; index++) {
             for (FieldVector vector : rows.getFieldVectors()) {
-                if (vector instanceof BaseFixedWidthVector values) {
+                if (vector instanceof TimeStampVector times) {
+times.setSafe(index, ByteBuffer.wrap(spans).getLong(offset));
+offset += Long.BYTES;
+} else if (vector instanceof BaseFixedWidthVector values) {
                     int width = values.getTypeWidth();
                     values.setIndexDefined(index);
                     values.getDataBuffer().setBytes((long) index * width, spans, offset, width);
@@ -66,7 +71,10 @@ final class SpanRows {
             byte[] spans = new byte[rows.getRowCount() * ROW_BYTES];
             for (int index = 0, offset = 0; offset < spans.length; index++) {
                 for (FieldVector vector : rows.getFieldVectors()) {
-                    if (getStorageVector(vector) instanceof BaseFixedWidthVector values) {
+                    if (vector instanceof TimeStampVector times) {
+ByteBuffer.wrap(spans).putLong(offset, times.get(index));
+offset += Long.BYTES;
+} else if (getStorageVector(vector) instanceof BaseFixedWidthVector values) {
                         int width = values.getTypeWidth();
                         values.getDataBuffer().getBytes((long) index * width, spans, offset, width);
                         offset += width;
