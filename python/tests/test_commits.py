@@ -1,4 +1,5 @@
 import datetime as dt
+import multiprocessing
 from pathlib import Path
 
 import pytest
@@ -65,3 +66,18 @@ def test_tls_and_tokens(tmp_path: Path) -> None:
             with client, pytest.raises(varve.RejectedError) as error:
                 client.create_database("other")
             assert error.value.code == code
+
+
+def test_clients_share_a_process(
+    database: varve.Database, cluster: LocalCluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    with varve.connect(cluster.endpoints) as other:
+        futures = [handle.new_commit().commit_async() for handle in 200 * [database, other.get_database(database.name)]]
+
+    assert len({future.result().version for future in futures}) == 400
+    assert caplog.records == []
+
+
+def test_forked_process_fails_at_once(database: varve.Database, cluster: LocalCluster) -> None:
+    with multiprocessing.get_context("fork").Pool(1) as pool, pytest.raises(RuntimeError, match="spawn"):
+        pool.apply_async(varve.connect, [cluster.endpoints]).get(60)

@@ -42,6 +42,7 @@ class Append:
     """One chunk travels in the commit itself, and more are staged in a transaction."""
 
     def __init__(self, job: Job, cache: MetadataCache, commit: Commit, columns: list[str], chunks: list[bytes]) -> None:
+        self.byte_count = sum(map(len, chunks))
         self._job = job
         self._cache = cache
         self._commit = commit

@@ -7,6 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 
+_SMALL_FRAME_BYTES = 64 << 10
 _MAX_CHUNK_BYTES = 3_400_000
 _MAX_CHUNK_ROW_COUNT = 1 << 20
 
@@ -14,13 +15,16 @@ Frame = Any
 """A pyarrow table or record batch, a pandas or polars data frame, or anything else that `pyarrow.table` accepts."""
 
 
-def convert_frame(frame: Frame) -> pa.Table:
+def is_small_frame(frame: Frame) -> bool:
+    """Returns whether `frame` is Arrow data that takes only microseconds to serialize."""
+    return isinstance(frame, pa.Table | pa.RecordBatch) and frame.get_total_buffer_size() <= _SMALL_FRAME_BYTES
+
+
+def convert_frame(frame: Frame) -> pa.Table | pa.RecordBatch:
     """Returns `frame` in the layouts that nodes accept. A pandas index becomes a column only if it has a name."""
     pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
-    if isinstance(frame, pa.Table):
+    if isinstance(frame, pa.Table | pa.RecordBatch):
         table = frame
-    elif isinstance(frame, pa.RecordBatch):
-        table = pa.Table.from_batches([frame])
     elif pandas is not None and isinstance(frame, pandas.DataFrame):
         levels = [name for name in frame.index.names if name is not None and name not in frame.columns]
         table = pa.Table.from_pandas(frame.reset_index(levels) if levels else frame, preserve_index=False)
@@ -33,10 +37,10 @@ def convert_frame(frame: Frame) -> pa.Table:
     for index, source_type in enumerate(table.schema.types):
         if (plain_type := _get_plain_type(source_type)) != source_type:
             table = table.set_column(index, table.field(index).with_type(plain_type), table[index].cast(plain_type))
-    return table.replace_schema_metadata()
+    return table.replace_schema_metadata() if table.schema.metadata else table
 
 
-def serialize_chunks(table: pa.Table) -> Iterator[bytes]:
+def serialize_chunks(table: pa.Table | pa.RecordBatch) -> Iterator[bytes]:
     """Yields at least one stream, each with the rows of about one block."""
     if table.num_rows > _MAX_CHUNK_ROW_COUNT or (
         table.num_rows > 1 and table.get_total_buffer_size() > _MAX_CHUNK_BYTES and table.nbytes > _MAX_CHUNK_BYTES
@@ -46,13 +50,17 @@ def serialize_chunks(table: pa.Table) -> Iterator[bytes]:
         yield from serialize_chunks(table.slice(0, boundary))
         yield from serialize_chunks(table.slice(boundary))
         return
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema) as writer:
-        if table.num_rows == 0:
-            writer.write_batch(pa.RecordBatch.from_pylist([], table.schema))
-        else:
-            writer.write_table(table.combine_chunks())
-    yield sink.getvalue().to_pybytes()
+    yield b"".join((table.schema.serialize(), _combine_batches(table).serialize()))
+
+
+def _combine_batches(table: pa.Table | pa.RecordBatch) -> pa.RecordBatch:
+    """Avoids calls that release the interpreter lock, each of which costs a thread switch in a busy client."""
+    batches = table.to_batches() if isinstance(table, pa.Table) else [table]
+    if len(batches) > 1:
+        return pa.concat_batches(batches)
+    return (
+        batches[0] if batches else pa.record_batch([pa.nulls(0, type_) for type_ in table.schema.types], table.schema)
+    )
 
 
 def decompress_batch(frame: bytes) -> pa.RecordBatch:

@@ -85,9 +85,6 @@ class Router:
         if self._discovery is not None:
             self._discovery.cancel()
         await asyncio.gather(*(connection.close() for connection in self._connections.values()))
-        # gRPC ends its own tasks asynchronously, and needs the event loop for that.
-        if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
-            await asyncio.wait(tasks, timeout=1)
 
     def _select_connection(self, database_hash: int, failed_address: str | None) -> Connection:
         if self._leader_addresses:

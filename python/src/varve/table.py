@@ -1,10 +1,11 @@
 """Appends to a typed table."""
 
+import functools
 from collections.abc import Mapping
 from concurrent.futures import Future
 
 from varve._append import Append, MetadataCache
-from varve._arrow import Frame, convert_frame, serialize_chunks
+from varve._arrow import Frame, convert_frame, is_small_frame, serialize_chunks
 from varve._job import Job
 from varve._session import Session
 from varve.results import CommitResult
@@ -38,10 +39,12 @@ class Table:
             offsets: the expected value and the new value of each offset that the commit advances.
             message: the text that the history shows.
         """
-        self._session.check_thread()
-        return self.append_async(
-            frame, idempotency_key=idempotency_key, request_id=request_id, offsets=offsets, message=message
-        ).result()
+        create_append = functools.partial(self._create_append, frame, idempotency_key, request_id, offsets, message)
+        if is_small_frame(frame):
+            # In each of many calling threads, the conversion would cost a dozen thread switches.
+            return self._session.run_call(lambda: create_append().commit_rows())
+        append = create_append()
+        return self._session.run_call(append.commit_rows, append.byte_count)
 
     def append_async(
         self,
@@ -53,12 +56,21 @@ class Table:
         message: str = "",
     ) -> Future[CommitResult]:
         """Like `append`, but returns once it has copied `frame`. Concurrent appends commit in any order."""
+        append = self._create_append(frame, idempotency_key, request_id, offsets, message)
+        return self._session.start_call(append.commit_rows, append.byte_count)
+
+    def _create_append(
+        self,
+        frame: Frame,
+        idempotency_key: str | None,
+        request_id: str | None,
+        offsets: Mapping[str, tuple[int, int]] | None,
+        message: str,
+    ) -> Append:
         job = Job(self._session.router, self._database, idempotency_key, request_id)
         commit = Commit(message=message)
         commit.changes.add(table=self.name)
         for name, (expected_value, value) in sorted((offsets or {}).items()):
             commit.offsets.add(name=name, expected_value=expected_value, value=value)
         rows = convert_frame(frame)
-        chunks = list(serialize_chunks(rows))
-        append = Append(job, self._cache, commit, rows.schema.names, chunks)
-        return self._session.start_call(append.commit_rows, sum(map(len, chunks)))
+        return Append(job, self._cache, commit, rows.schema.names, list(serialize_chunks(rows)))

@@ -1,3 +1,4 @@
+from varve.v1 import activity_pb2 as _activity_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -6,10 +7,12 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class GetClusterStatus(_message.Message):
-    __slots__ = ("filter",)
+    __slots__ = ("filter", "activity")
     FILTER_FIELD_NUMBER: _ClassVar[int]
+    ACTIVITY_FIELD_NUMBER: _ClassVar[int]
     filter: ShardFilter
-    def __init__(self, filter: _Optional[_Union[ShardFilter, _Mapping]] = ...) -> None: ...
+    activity: _activity_pb2.ActivityFilter
+    def __init__(self, filter: _Optional[_Union[ShardFilter, _Mapping]] = ..., activity: _Optional[_Union[_activity_pb2.ActivityFilter, _Mapping]] = ...) -> None: ...
 
 class ShardFilter(_message.Message):
     __slots__ = ("shards",)
@@ -18,20 +21,22 @@ class ShardFilter(_message.Message):
     def __init__(self, shards: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ClusterDescriptor(_message.Message):
-    __slots__ = ("cluster_id", "nodes", "shards", "responder_id", "filtered", "store_uri")
+    __slots__ = ("cluster_id", "nodes", "shards", "responder_id", "filtered", "store_uri", "activity")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
     RESPONDER_ID_FIELD_NUMBER: _ClassVar[int]
     FILTERED_FIELD_NUMBER: _ClassVar[int]
     STORE_URI_FIELD_NUMBER: _ClassVar[int]
+    ACTIVITY_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     nodes: _containers.RepeatedCompositeFieldContainer[NodeDescriptor]
     shards: _containers.RepeatedCompositeFieldContainer[ShardDescriptor]
     responder_id: str
     filtered: bool
     store_uri: str
-    def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ...) -> None: ...
+    activity: _activity_pb2.NodeActivity
+    def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ..., activity: _Optional[_Union[_activity_pb2.NodeActivity, _Mapping]] = ...) -> None: ...
 
 class NodeDescriptor(_message.Message):
     __slots__ = ("id", "address", "http_address", "pid")

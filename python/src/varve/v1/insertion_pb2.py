@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18varve/v1/insertion.proto\x12\x08varve.v1\"H\n\tInsertion\x12\x13\n\x0b\x62lock_count\x18\x01 \x01(\r\x12&\n\x06\x62ounds\x18\x02 \x03(\x0b\x32\x16.varve.v1.ColumnBounds\"L\n\x0bNoInsertion\x12\x15\n\rsince_version\x18\x01 \x01(\x04\x12&\n\x06\x62ounds\x18\x02 \x03(\x0b\x32\x16.varve.v1.ColumnBounds\"<\n\x0c\x43olumnBounds\x12\x0e\n\x06\x63olumn\x18\x01 \x01(\t\x12\r\n\x05lower\x18\x02 \x01(\x0c\x12\r\n\x05upper\x18\x03 \x01(\x0c\x42(\n\x14io.varve.protocol.v1B\x0eInsertionProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18varve/v1/insertion.proto\x12\x08varve.v1\"H\n\tInsertion\x12\x13\n\x0b\x62lock_count\x18\x01 \x01(\r\x12&\n\x06\x62ounds\x18\x02 \x03(\x0b\x32\x16.varve.v1.ColumnBounds\"L\n\x0bNoInsertion\x12\x15\n\rsince_version\x18\x01 \x01(\x04\x12&\n\x06\x62ounds\x18\x02 \x03(\x0b\x32\x16.varve.v1.ColumnBounds\"L\n\x0c\x43olumnBounds\x12\x0e\n\x06\x63olumn\x18\x01 \x01(\t\x12\r\n\x05lower\x18\x02 \x01(\x0c\x12\r\n\x05upper\x18\x03 \x01(\x0c\x12\x0e\n\x06hashes\x18\x04 \x03(\x07\x42(\n\x14io.varve.protocol.v1B\x0eInsertionProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,5 +37,5 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_NOINSERTION']._serialized_start=112
   _globals['_NOINSERTION']._serialized_end=188
   _globals['_COLUMNBOUNDS']._serialized_start=190
-  _globals['_COLUMNBOUNDS']._serialized_end=250
+  _globals['_COLUMNBOUNDS']._serialized_end=266
 # @@protoc_insertion_point(module_scope)

@@ -22,11 +22,13 @@ class NoInsertion(_message.Message):
     def __init__(self, since_version: _Optional[int] = ..., bounds: _Optional[_Iterable[_Union[ColumnBounds, _Mapping]]] = ...) -> None: ...
 
 class ColumnBounds(_message.Message):
-    __slots__ = ("column", "lower", "upper")
+    __slots__ = ("column", "lower", "upper", "hashes")
     COLUMN_FIELD_NUMBER: _ClassVar[int]
     LOWER_FIELD_NUMBER: _ClassVar[int]
     UPPER_FIELD_NUMBER: _ClassVar[int]
+    HASHES_FIELD_NUMBER: _ClassVar[int]
     column: str
     lower: bytes
     upper: bytes
-    def __init__(self, column: _Optional[str] = ..., lower: _Optional[bytes] = ..., upper: _Optional[bytes] = ...) -> None: ...
+    hashes: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, column: _Optional[str] = ..., lower: _Optional[bytes] = ..., upper: _Optional[bytes] = ..., hashes: _Optional[_Iterable[int]] = ...) -> None: ...

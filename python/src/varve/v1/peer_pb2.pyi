@@ -26,16 +26,18 @@ class PeerRequest(_message.Message):
     def __init__(self, receiver_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ...) -> None: ...
 
 class PeerResponse(_message.Message):
-    __slots__ = ("wrong_receiver", "accepted", "entries", "latencies")
+    __slots__ = ("wrong_receiver", "accepted", "entries", "latencies", "ready_shards")
     WRONG_RECEIVER_FIELD_NUMBER: _ClassVar[int]
     ACCEPTED_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     LATENCIES_FIELD_NUMBER: _ClassVar[int]
+    READY_SHARDS_FIELD_NUMBER: _ClassVar[int]
     wrong_receiver: bool
     accepted: bool
     entries: ViewEntries
     latencies: NodeLatencies
-    def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., latencies: _Optional[_Union[NodeLatencies, _Mapping]] = ...) -> None: ...
+    ready_shards: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., latencies: _Optional[_Union[NodeLatencies, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class NodeLatencies(_message.Message):
     __slots__ = ("store_write_ms", "log_stall_ms", "scheduling_delay_ms", "round_trip_ms", "busy")
@@ -78,7 +80,7 @@ class ViewEntries(_message.Message):
     def __init__(self, members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., leaders: _Optional[_Iterable[_Union[ShardLeader, _Mapping]]] = ...) -> None: ...
 
 class Member(_message.Message):
-    __slots__ = ("node", "incarnation", "state")
+    __slots__ = ("node", "incarnation", "state", "capacity", "revision")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTIVE: _ClassVar[Member.State]
@@ -92,20 +94,42 @@ class Member(_message.Message):
     NODE_FIELD_NUMBER: _ClassVar[int]
     INCARNATION_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
+    CAPACITY_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
     node: _cluster_pb2.NodeDescriptor
     incarnation: int
     state: Member.State
-    def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., incarnation: _Optional[int] = ..., state: _Optional[_Union[Member.State, str]] = ...) -> None: ...
+    capacity: NodeCapacity
+    revision: int
+    def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., incarnation: _Optional[int] = ..., state: _Optional[_Union[Member.State, str]] = ..., capacity: _Optional[_Union[NodeCapacity, _Mapping]] = ..., revision: _Optional[int] = ...) -> None: ...
+
+class NodeCapacity(_message.Message):
+    __slots__ = ("target_load", "weight_limit", "overloaded", "retiring")
+    TARGET_LOAD_FIELD_NUMBER: _ClassVar[int]
+    WEIGHT_LIMIT_FIELD_NUMBER: _ClassVar[int]
+    OVERLOADED_FIELD_NUMBER: _ClassVar[int]
+    RETIRING_FIELD_NUMBER: _ClassVar[int]
+    target_load: int
+    weight_limit: int
+    overloaded: bool
+    retiring: bool
+    def __init__(self, target_load: _Optional[int] = ..., weight_limit: _Optional[int] = ..., overloaded: bool = ..., retiring: bool = ...) -> None: ...
 
 class ShardLeader(_message.Message):
-    __slots__ = ("shard", "epoch", "node")
+    __slots__ = ("shard", "epoch", "node", "revision", "load", "standby_id")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    LOAD_FIELD_NUMBER: _ClassVar[int]
+    STANDBY_ID_FIELD_NUMBER: _ClassVar[int]
     shard: int
     epoch: int
     node: _cluster_pb2.NodeDescriptor
-    def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ..., node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ...) -> None: ...
+    revision: int
+    load: int
+    standby_id: str
+    def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ..., node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., revision: _Optional[int] = ..., load: _Optional[int] = ..., standby_id: _Optional[str] = ...) -> None: ...
 
 class StandbyUpdate(_message.Message):
     __slots__ = ("shard", "update")
@@ -116,22 +140,37 @@ class StandbyUpdate(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., update: _Optional[bytes] = ...) -> None: ...
 
 class PrepareHandover(_message.Message):
-    __slots__ = ("shard", "store_impaired", "busy")
-    SHARD_FIELD_NUMBER: _ClassVar[int]
-    STORE_IMPAIRED_FIELD_NUMBER: _ClassVar[int]
-    BUSY_FIELD_NUMBER: _ClassVar[int]
-    shard: int
-    store_impaired: bool
-    busy: bool
-    def __init__(self, shard: _Optional[int] = ..., store_impaired: bool = ..., busy: bool = ...) -> None: ...
+    __slots__ = ("shards", "reason", "sender_latencies")
+    class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        REBALANCING: _ClassVar[PrepareHandover.Reason]
+        SHUTDOWN: _ClassVar[PrepareHandover.Reason]
+        STORE_IMPAIRED: _ClassVar[PrepareHandover.Reason]
+        DEGRADED: _ClassVar[PrepareHandover.Reason]
+    REBALANCING: PrepareHandover.Reason
+    SHUTDOWN: PrepareHandover.Reason
+    STORE_IMPAIRED: PrepareHandover.Reason
+    DEGRADED: PrepareHandover.Reason
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    SENDER_LATENCIES_FIELD_NUMBER: _ClassVar[int]
+    shards: _containers.RepeatedScalarFieldContainer[int]
+    reason: PrepareHandover.Reason
+    sender_latencies: NodeLatencies
+    def __init__(self, shards: _Optional[_Iterable[int]] = ..., reason: _Optional[_Union[PrepareHandover.Reason, str]] = ..., sender_latencies: _Optional[_Union[NodeLatencies, _Mapping]] = ...) -> None: ...
 
 class CompleteHandover(_message.Message):
-    __slots__ = ("shard", "epoch")
-    SHARD_FIELD_NUMBER: _ClassVar[int]
-    EPOCH_FIELD_NUMBER: _ClassVar[int]
-    shard: int
-    epoch: int
-    def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    __slots__ = ("shards",)
+    class ReleasedShard(_message.Message):
+        __slots__ = ("shard", "epoch")
+        SHARD_FIELD_NUMBER: _ClassVar[int]
+        EPOCH_FIELD_NUMBER: _ClassVar[int]
+        shard: int
+        epoch: int
+        def __init__(self, shard: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    shards: _containers.RepeatedCompositeFieldContainer[CompleteHandover.ReleasedShard]
+    def __init__(self, shards: _Optional[_Iterable[_Union[CompleteHandover.ReleasedShard, _Mapping]]] = ...) -> None: ...
 
 class NodeRecord(_message.Message):
     __slots__ = ("node", "sequence", "heartbeat_interval_ms")

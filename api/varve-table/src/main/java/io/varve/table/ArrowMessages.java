@@ -1,10 +1,10 @@
 package io.varve.table;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
-import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.IntFunction;
@@ -24,7 +24,10 @@ final class ArrowMessages {
     private static final int MIN_ENTRY_BYTES = 8;
 
     /** Every block repeats its schema, which takes longer to parse than the rest of a small one. */
-    private static final Cache<ByteString, Schema> SCHEMAS = CacheBuilder.newBuilder().maximumWeight(1 << 20).weigher((ByteString message, Schema schema) -> message.size()).build();
+    private static final Cache<ByteString, Schema> SCHEMAS = CacheBuilder.newBuilder()
+            .maximumWeight(1 << 20)
+            .weigher((ByteString message, Schema schema) -> message.size())
+            .build();
 
     /** Offsets in a message can repeat or form a cycle, so the decoded size of a schema is limited to its encoded size. */
     private long remainingBytes;

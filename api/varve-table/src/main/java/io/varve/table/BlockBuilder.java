@@ -8,7 +8,6 @@ import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Copies rows into the vectors of one block. Equal rows give equal bytes, which the replay of a keyed append needs. */
 final class BlockBuilder implements AutoCloseable {

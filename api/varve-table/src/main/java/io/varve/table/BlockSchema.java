@@ -11,7 +11,8 @@ import org.apache.arrow.vector.types.pojo.Schema;
 record BlockSchema(Schema schema, ByteString message) {
     private static final LoadingCache<List<Column>, BlockSchema> CACHE = CacheBuilder.newBuilder()
             .maximumWeight(1 << 20)
-            .weigher((List<Column> columns, BlockSchema schema) -> schema.message().size())
+            .weigher((List<Column> columns, BlockSchema schema) ->
+                    schema.message().size())
             .build(CacheLoader.from(BlockSchema::createSchema));
 
     static BlockSchema ofColumns(List<Column> columns) {

@@ -1,25 +1,19 @@
 package io.varve.table;
 
-import org.apache.arrow.vector.ipc.message.MessageSerializer;
-import org.apache.arrow.vector.ipc.message.IpcOption;
-import org.apache.arrow.vector.ipc.message.ArrowBuffer;
-import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
-import org.apache.arrow.vector.VectorUnloader;
-import java.nio.ByteOrder;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Bytes;
 import io.varve.protocol.BlockCodec;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.WritableByteChannel;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowStreamWriter;
-import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.arrow.vector.VectorUnloader;
+import org.apache.arrow.vector.ipc.message.ArrowBuffer;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 
 /** The content of a block, which is an Arrow IPC stream of one record batch, and its statistics. */
 final class EncodedBlock {
@@ -50,7 +44,8 @@ final class EncodedBlock {
                     .putInt(endOffset, MessageSerializer.IPC_CONTINUATION_TOKEN);
             for (int index = 0; index < batch.getBuffers().size(); index++) {
                 ArrowBuffer range = batch.getBuffersLayout().get(index);
-                batch.getBuffers().get(index).getBytes(0, content, bodyOffset + (int) range.getOffset(), (int) range.getSize());
+                batch.getBuffers().get(index).getBytes(0, content, bodyOffset + (int) range.getOffset(), (int)
+                        range.getSize());
             }
             return new EncodedBlock(content);
         }
@@ -59,7 +54,8 @@ final class EncodedBlock {
     /** Returns the same rows under the names of {@code columns}. */
     EncodedBlock renameColumns(List<Column> columns) {
         return new EncodedBlock(Bytes.concat(
-                BlockSchema.ofColumns(columns).message().toByteArray(), Arrays.copyOfRange(content, getBatchOffset(), content.length)));
+                BlockSchema.ofColumns(columns).message().toByteArray(),
+                Arrays.copyOfRange(content, getBatchOffset(), content.length)));
     }
 
     private int getBatchOffset() {
@@ -75,5 +71,4 @@ final class EncodedBlock {
                                 Hashing.xxh3_128().hashBytesTo128Bits(content, start, content.length - start))
                         .toByteArray());
     }
-
 }

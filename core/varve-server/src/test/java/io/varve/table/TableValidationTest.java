@@ -229,7 +229,11 @@ class TableValidationTest {
 
     private EncodedBlock encodeText(Column column, String... values) {
         try (VectorSchemaRoot rows = parseRows(column, values)) {
-            return EncodedBlock.encodeRows(new BlockSchema(rows.getSchema(), ByteString.copyFrom(rows.getSchema().serializeAsMessage())), rows);
+            return EncodedBlock.encodeRows(
+                    new BlockSchema(
+                            rows.getSchema(),
+                            ByteString.copyFrom(rows.getSchema().serializeAsMessage())),
+                    rows);
         }
     }
 

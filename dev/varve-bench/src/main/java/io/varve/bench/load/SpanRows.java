@@ -1,7 +1,5 @@
 package io.varve.bench.load;
 
-import org.apache.arrow.vector.TimeStampVector;
-import java.nio.ByteBuffer;
 import static io.varve.bench.load.BlockGenerator.ROW_BYTES;
 
 import io.varve.table.Column;
@@ -10,12 +8,14 @@ import io.varve.table.TableSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
@@ -46,9 +46,9 @@ final class SpanRows {
         for (int index = 0, offset = 0; offset < spans.length; index++) {
             for (FieldVector vector : rows.getFieldVectors()) {
                 if (vector instanceof TimeStampVector times) {
-times.setSafe(index, ByteBuffer.wrap(spans).getLong(offset));
-offset += Long.BYTES;
-} else if (vector instanceof BaseFixedWidthVector values) {
+                    times.setSafe(index, ByteBuffer.wrap(spans).getLong(offset));
+                    offset += Long.BYTES;
+                } else if (vector instanceof BaseFixedWidthVector values) {
                     int width = values.getTypeWidth();
                     values.setIndexDefined(index);
                     values.getDataBuffer().setBytes((long) index * width, spans, offset, width);
@@ -72,9 +72,9 @@ offset += Long.BYTES;
             for (int index = 0, offset = 0; offset < spans.length; index++) {
                 for (FieldVector vector : rows.getFieldVectors()) {
                     if (vector instanceof TimeStampVector times) {
-ByteBuffer.wrap(spans).putLong(offset, times.get(index));
-offset += Long.BYTES;
-} else if (getStorageVector(vector) instanceof BaseFixedWidthVector values) {
+                        ByteBuffer.wrap(spans).putLong(offset, times.get(index));
+                        offset += Long.BYTES;
+                    } else if (getStorageVector(vector) instanceof BaseFixedWidthVector values) {
                         int width = values.getTypeWidth();
                         values.getDataBuffer().getBytes((long) index * width, spans, offset, width);
                         offset += width;

@@ -1,0 +1,57 @@
+# The Python client and one-call appends
+
+## Problem
+
+A Python worker had to write block headers and the retry rules itself. A typed append from Java made three calls: a snapshot, a listing
+and the commit. The targets are one call, 1.15 times the raw p99, and 2,000 appends/s from one Python process.
+
+All figures here are indications. They come from a shared 32-core machine with a load average of 16 to 70.
+
+## Design
+
+| Decision | Rejected alternative, and why |
+|---|---|
+| Nodes encode and decode blocks | In Python, stored names, bounds, widening, sections and the text columns of 0.1.0 would exist twice |
+| `commit_rows` is a new operation | A node of 0.1.0 would ignore a new field of `Commit`, and acknowledge a commit without its rows |
+| The request carries the table's metadata, and the leader checks it | A cache of schemas on nodes would make `INVALID` depend on the node, which R11 forbids |
+| Java's `Table.append` is a new method | `newAppender` fixes the meaning of column names when it starts, which needs a read |
+| Generated protobuf code is committed | Installing would need a compiler of a matching version |
+
+A keyed append skips the lookup that begins other jobs, and shares a read of the shard's log position instead. Its retry after a schema
+conflict keeps that position. With a new one, it could commit after a resolve had reported it cancelled.
+
+## What failed
+
+- DuckDB pushes filters into an Arrow scan, where `x > 5` loses a NaN that `varve sql` returns. Views now keep every filter out of the scan.
+- An event loop for each client made gRPC log `BlockingIOError`, and a forked child hung. Clients share one loop, and a fork is refused.
+- The shared outcome vectors found a difference at their first run in Java: only that client resolved a commit that was always shed.
+- Damaged input showed that Arrow's layout of a very wide `fixed_size_binary` has a wrong width, so the buffer check missed it.
+
+## Java
+
+Thread CPU microseconds for one block of six columns and 2.6 KB stored, as the best of 40 passes. Compressing the raw block takes 6.7.
+The content stayed the same, byte for byte.
+
+| Change, each added to the previous | Encode | Compress | Node: decompress and validate |
+|---|---|---|---|
+| None | 22.8 | 41.5 | 16.9 |
+| Cache parsed schema messages | 22.0 | 39.3 | 12.9 |
+| Cache the encoded schema, and write the batch in one pass | 11.9 | 37.2 | 12.8 |
+| No sections below 32 KiB, which stores 1.7% more of this mostly random data | 12.0 | 14.2 | 11.8 |
+
+One pair of `fleet` runs at 6,000 commits/s then had a p99 of 70.7 ms with `--rows` and 69.3 ms without, on 5.0 and 4.2 node cores.
+
+## Python
+
+Converting and serializing 32 rows takes 20 us in one thread, yet the first client used 1,100 us of CPU for an append. Every call that
+releases the interpreter lock costs a thread switch once another thread waits for it.
+
+| Change, each added to the previous | `append_async` from one thread | `append` from 200 threads |
+|---|---|---|
+| None | 1,170 to 1,370/s | |
+| A busy client starts its calls every 4 ms | 1,560 and 1,630/s; later 1,980 of 2,000/s with a p50 of 173 ms | |
+| Serialize the schema and the batch, without a stream writer | 2,710/s; at 2,000/s a p50 of 48 ms and a p99 of 99 ms | 1,180 and 1,260/s |
+| No lock for a call. A convoy was a wrong guess | 2,880/s | 880 to 1,270/s |
+| A blocking append converts a small frame on the event loop: 4 thread switches, not 17 | | 2,050 to 2,680/s |
+
+At a load average of 60, the final client reached only 1,700 of 2,000/s. Small pandas and polars frames reach 1,300 to 2,200/s.
