@@ -30,7 +30,6 @@ class BenchCommandTest {
     @Test
     void measuresAndVerifiesFleetOnItsOwnCluster() throws IOException {
         Report report = runBench(
-                "fleet --rows --databases 100 --nodes 1 --shards 2",
                 "fleet --uncached-reads 100 --lost-share 0.05 --databases 100 --nodes 1 --shards 2 --node-jvm-option=-Xms128m"
                         + SMALL_LOAD);
 
@@ -51,6 +50,15 @@ class BenchCommandTest {
                         "node_live_heap_mib"))
                 .allSatisfy(
                         field -> assertThat(report.getNumber(field)).isFinite().isPositive());
+    }
+
+    @Tag("slow")
+    @Test
+    void measuresAndVerifiesTypedAppends() throws IOException {
+        Report report = runBench("fleet --rows --databases 100 --nodes 1 --shards 2" + SMALL_LOAD);
+
+        assertThat(report.getNumber("commit_p99_ms")).isFinite().isPositive();
+        assertThat(report.getNumber("failed_count")).isZero();
     }
 
     @Tag("slow")
