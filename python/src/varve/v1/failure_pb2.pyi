@@ -37,6 +37,8 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     DATABASE_IN_USE: _ClassVar[FailureCode]
     CLOCK_SKEW: _ClassVar[FailureCode]
     OFFSET_CONFLICT: _ClassVar[FailureCode]
+    BYTE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
+    RATE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
     TRANSACTION_NOT_FOUND: _ClassVar[FailureCode]
     TRANSACTION_CLOSED: _ClassVar[FailureCode]
     TRANSACTION_FENCED: _ClassVar[FailureCode]
@@ -81,6 +83,8 @@ TOO_MANY_TAGS: FailureCode
 DATABASE_IN_USE: FailureCode
 CLOCK_SKEW: FailureCode
 OFFSET_CONFLICT: FailureCode
+BYTE_QUOTA_EXCEEDED: FailureCode
+RATE_QUOTA_EXCEEDED: FailureCode
 TRANSACTION_NOT_FOUND: FailureCode
 TRANSACTION_CLOSED: FailureCode
 TRANSACTION_FENCED: FailureCode

@@ -1,4 +1,5 @@
 from varve.v1 import commit_pb2 as _commit_pb2
+from varve.v1 import policy_pb2 as _policy_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -179,14 +180,18 @@ class TableDelta(_message.Message):
     def __init__(self, table: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., created: bool = ..., truncated: bool = ..., dropped: bool = ..., metadata_changed: bool = ..., inserted_block_count: _Optional[int] = ...) -> None: ...
 
 class ListDatabases(_message.Message):
-    __slots__ = ("shard", "after_database", "limit")
+    __slots__ = ("shard", "after_database", "limit", "with_usage", "only_auto_compacted")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     AFTER_DATABASE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    WITH_USAGE_FIELD_NUMBER: _ClassVar[int]
+    ONLY_AUTO_COMPACTED_FIELD_NUMBER: _ClassVar[int]
     shard: int
     after_database: str
     limit: int
-    def __init__(self, shard: _Optional[int] = ..., after_database: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+    with_usage: bool
+    only_auto_compacted: bool
+    def __init__(self, shard: _Optional[int] = ..., after_database: _Optional[str] = ..., limit: _Optional[int] = ..., with_usage: bool = ..., only_auto_compacted: bool = ...) -> None: ...
 
 class DatabasePage(_message.Message):
     __slots__ = ("databases", "has_more")
@@ -197,11 +202,13 @@ class DatabasePage(_message.Message):
     def __init__(self, databases: _Optional[_Iterable[_Union[DatabaseDescriptor, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
 
 class DatabaseDescriptor(_message.Message):
-    __slots__ = ("name", "version", "commit_time_ms")
+    __slots__ = ("name", "version", "commit_time_ms", "usage")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    USAGE_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     commit_time_ms: int
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ...) -> None: ...
+    usage: _policy_pb2.UsageDescriptor
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., usage: _Optional[_Union[_policy_pb2.UsageDescriptor, _Mapping]] = ...) -> None: ...

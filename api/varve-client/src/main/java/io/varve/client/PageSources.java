@@ -5,16 +5,18 @@ import com.google.common.collect.Lists;
 import io.varve.client.Listing.Page;
 import io.varve.client.Listing.PageSource;
 import io.varve.protocol.v1.BlockPage;
-import io.varve.protocol.v1.DatabasePage;
+import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.HistoryPage;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.ListOffsets;
+import io.varve.protocol.v1.ListPolicies;
 import io.varve.protocol.v1.ListTables;
 import io.varve.protocol.v1.ListTags;
 import io.varve.protocol.v1.ListTransactions;
+import io.varve.protocol.v1.PolicyDescriptor;
 import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TablePage;
@@ -127,24 +129,30 @@ final class PageSources {
         return (query.getOldestFirst() ? next.setMinVersion(version + 1) : next.setMaxVersion(version - 1)).build();
     }
 
-    static PageSource<DatabaseInfo> listDatabases(Dispatcher dispatcher, ListDatabases query) {
+    static PageSource<DatabaseDescriptor> listDatabases(Dispatcher dispatcher, ListDatabases query) {
         return limit -> dispatcher.startRead(
                 Request.newBuilder()
                         .setListDatabases(query.toBuilder().setLimit(limit))
                         .build(),
-                response -> {
-                    DatabasePage page = response.getDatabasePage();
-                    List<DatabaseInfo> databases =
-                            Lists.transform(page.getDatabasesList(), DatabaseInfo::fromDescriptor);
-                    return newPage(
-                            databases,
-                            page.getHasMore(),
-                            last -> listDatabases(
-                                    dispatcher,
-                                    query.toBuilder()
-                                            .setAfterDatabase(last.name())
-                                            .build()));
-                });
+                response -> newPage(
+                        response.getDatabasePage().getDatabasesList(),
+                        response.getDatabasePage().getHasMore(),
+                        last -> listDatabases(
+                                dispatcher,
+                                query.toBuilder()
+                                        .setAfterDatabase(last.getName())
+                                        .build())));
+    }
+
+    static PageSource<PolicyDescriptor> listPolicies(Database database, PolicyDescriptor after) {
+        return limit -> database.startRead(
+                Request.newBuilder()
+                        .setListPolicies(
+                                ListPolicies.newBuilder().setAfter(after).setLimit(limit)),
+                response -> newPage(
+                        response.getPolicyPage().getPoliciesList(),
+                        response.getPolicyPage().getHasMore(),
+                        last -> listPolicies(database, last)));
     }
 
     private static <T> Page<T> newPage(List<T> entries, boolean hasMore, Function<T, PageSource<T>> continuation) {

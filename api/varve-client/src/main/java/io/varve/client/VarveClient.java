@@ -20,7 +20,9 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.Request;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,15 +130,39 @@ public final class VarveClient implements AutoCloseable {
 
     /** Returns all databases in name order. The result is not an atomic snapshot. */
     public List<DatabaseInfo> listDatabases() {
-        return mergeByName(Listing.readConcurrently(startShardListings(getClusterStatus())));
+        return mergeByName(
+                Listing.readConcurrently(startShardListings(getClusterStatus(), /* withUsage= */ false)),
+                DatabaseInfo::fromDescriptor);
     }
 
     public CompletableFuture<List<DatabaseInfo>> listDatabasesAsync() {
         return getClusterStatusAsync()
-                .thenCompose(status -> Futures.collectResults(startShardListings(status).stream()
-                        .map(Listing::toListAsync)
-                        .toList()))
-                .thenApply(VarveClient::mergeByName);
+                .thenCompose(
+                        status -> Futures.collectResults(startShardListings(status, /* withUsage= */ false).stream()
+                                .map(Listing::toListAsync)
+                                .toList()))
+                .thenApply(databases -> mergeByName(databases, DatabaseInfo::fromDescriptor));
+    }
+
+    /** Returns the usage of all databases in name order. The result is not an atomic snapshot. */
+    public List<DatabaseUsage> listUsage() {
+        return mergeByName(
+                Listing.readConcurrently(startShardListings(getClusterStatus(), /* withUsage= */ true)),
+                database -> DatabaseUsage.fromDescriptor(this, database));
+    }
+
+    public DatabaseUsage getUsage(String database) {
+        return DatabaseUsage.fromDescriptor(
+                this,
+                getDatabase(database)
+                        .startRead(
+                                Request.newBuilder().setGetUsage(GetUsage.getDefaultInstance()),
+                                response -> response.getDatabasePage().getDatabases(0))
+                        .awaitResult());
+    }
+
+    public ClusterPolicies getPolicies() {
+        return new ClusterPolicies(this);
     }
 
     /** Returns one node's view of the nodes and shard leaders. */
@@ -182,21 +209,26 @@ public final class VarveClient implements AutoCloseable {
     }
 
     /** Requests the first page of every shard at once. */
-    private List<Listing<DatabaseInfo>> startShardListings(ClusterStatus status) {
-        List<Listing<DatabaseInfo>> listings = new ArrayList<>();
+    private List<Listing<DatabaseDescriptor>> startShardListings(ClusterStatus status, boolean withUsage) {
+        List<Listing<DatabaseDescriptor>> listings = new ArrayList<>();
         for (int shard = 0; shard < status.shards().size(); shard++) {
-            ListDatabases query = ListDatabases.newBuilder().setShard(shard).build();
-            Call<Listing.Page<DatabaseInfo>> firstPage =
+            ListDatabases query = ListDatabases.newBuilder()
+                    .setShard(shard)
+                    .setWithUsage(withUsage)
+                    .build();
+            Call<Listing.Page<DatabaseDescriptor>> firstPage =
                     PageSources.listDatabases(dispatcher, query).fetchPage(Limits.MAX_PAGE_ENTRIES);
             listings.add(new Listing<>(limit -> firstPage));
         }
         return listings;
     }
 
-    private static List<DatabaseInfo> mergeByName(List<List<DatabaseInfo>> databasesByShard) {
+    private static <T> List<T> mergeByName(
+            List<List<DatabaseDescriptor>> databasesByShard, Function<DatabaseDescriptor, T> mapper) {
         return databasesByShard.stream()
                 .flatMap(List::stream)
-                .sorted(Comparator.comparing(DatabaseInfo::name))
+                .sorted(Comparator.comparing(DatabaseDescriptor::getName))
+                .map(mapper)
                 .toList();
     }
 

@@ -23,6 +23,8 @@ import io.varve.cli.offset.OffsetCommand;
 import io.varve.cli.outcome.OutcomeCommand;
 import io.varve.cli.outcome.RequestIdCommand;
 import io.varve.cli.outcome.ResolveCommand;
+import io.varve.cli.policy.PolicyCommand;
+import io.varve.cli.policy.UsageCommand;
 import io.varve.cli.store.StoreCommand;
 import io.varve.cli.table.CompactCommand;
 import io.varve.cli.table.DeleteCommand;
@@ -82,6 +84,8 @@ public final class VarveCommand implements Invocation.Holder {
             WatchCommand.class,
             ExpireCommand.class,
             ErasureCommand.class,
+            PolicyCommand.class,
+            UsageCommand.class,
             TransactionCommand.class,
             OutcomeCommand.class,
             ResolveCommand.class,

@@ -11,8 +11,10 @@ import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.JobSummary;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.OffsetChange;
+import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Restore;
+import io.varve.protocol.v1.SetPolicy;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
 import java.util.HashSet;
@@ -61,6 +63,10 @@ public final class RequestValidator {
                 validateOptionalName("after_name", request.getListOffsets().getAfterName());
             }
             case DELETE_TAG -> validateName("Tag name", request.getDeleteTag().getName());
+            case SET_POLICY -> validatePolicy(request.getSetPolicy());
+            case LIST_POLICIES ->
+                validateOptionalName(
+                        "after.name", request.getListPolicies().getAfter().getName());
             case CREATE_TAG -> validateTag(request.getCreateTag());
             case RESTORE -> validateRestore(request.getRestore());
             case WATCH -> {
@@ -137,6 +143,21 @@ public final class RequestValidator {
                 job.getArgumentsDigest().size(),
                 BlockCodec.HASH_BYTES);
         checkLimit("Job result value count", job.getResultCount(), Limits.MAX_JOB_RESULT_VALUES);
+    }
+
+    /** Checks a change of a policy. */
+    public static void validatePolicy(SetPolicy change) {
+        validateOptionalName("Database prefix", change.getDatabasePrefix());
+        PolicySettings settings = change.getSettings();
+        checkArgument(
+                change.getRemove() == settings.getAllFields().isEmpty(),
+                "set_policy requires either remove or at least one setting");
+        checkArgument(settings.getRetentionMs() >= 0, "retention_ms %s is negative", settings.getRetentionMs());
+        checkArgument(settings.getMaxBytes() >= 0, "max_bytes %s is negative", settings.getMaxBytes());
+        checkArgument(
+                !settings.hasMaxCommitRate() || settings.getMaxCommitRate() >= 1,
+                "max_commit_rate is %s; expected at least 1",
+                settings.getMaxCommitRate());
     }
 
     private static void validateTag(CreateTag tag) {

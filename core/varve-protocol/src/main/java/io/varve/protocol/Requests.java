@@ -50,7 +50,8 @@ public final class Requests {
             case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Kind.READ;
             case CREATE_TAG, DELETE_TAG, RESTORE, EXPIRE_VERSIONS -> Kind.MUTATION;
             case LIST_TAGS, LIST_OFFSETS, WATCH, ESTIMATE_RELEASE, GET_ERASURE -> Kind.READ;
-            case COMMIT_ROWS -> Kind.MUTATION;
+            case COMMIT_ROWS, SET_POLICY -> Kind.MUTATION;
+            case LIST_POLICIES, GET_USAGE -> Kind.READ;
             case ENCODE_ROWS, READ_ROWS -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
             case GET_SNAPSHOT, LIST_BLOCKS, READ_BLOCK, GET_OUTCOME, LIST_TABLES, LIST_HISTORY, LIST_DATABASES ->

@@ -53,6 +53,7 @@ public final class EmbeddedVarve implements AutoCloseable {
                     Startup.awaitResult(Node.open(new NodeRuntime(environment, store, NO_TRANSPORT, ADDRESS), options));
             closeActions.push(() -> node.shutDown().join());
             Startup.awaitResult(node.joinCluster());
+            closeActions.push(new AutoCompactor(node)::close);
             client = VarveClient.connect(node);
             closeActions.push(client::close);
         } catch (RuntimeException e) {

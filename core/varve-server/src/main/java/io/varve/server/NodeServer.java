@@ -24,6 +24,7 @@ import io.varve.server.security.Authorizer;
 import io.varve.server.security.SecurityConfig;
 import io.varve.server.security.ServerSecurity;
 import io.varve.storage.ObjectStore;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class NodeServer implements AutoCloseable {
     private @Nullable RpcServer rpcServer;
     private @Nullable HttpServer httpServer;
     private volatile @Nullable Node node;
+    private volatile @Nullable AutoCompactor compactor;
     private volatile String address = "";
     private volatile String httpAddress = "";
 
@@ -137,6 +139,7 @@ public final class NodeServer implements AutoCloseable {
         node = openedNode;
         monitor.startSampling(openedNode, controlTransport);
         Startup.awaitResult(openedNode.joinCluster());
+        compactor = new AutoCompactor(openedNode);
     }
 
     private CompletableFuture<Response> handleRequest(Request request) {
@@ -168,6 +171,7 @@ public final class NodeServer implements AutoCloseable {
     /** Hands over all shards, then releases the sockets and threads. */
     @Override
     public synchronized void close() {
+        Optional.ofNullable(compactor).ifPresent(AutoCompactor::close);
         Node currentNode = node;
         if (currentNode != null) {
             currentNode.shutDown().join();

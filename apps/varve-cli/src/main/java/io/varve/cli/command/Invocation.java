@@ -25,6 +25,7 @@ public final class Invocation {
     private volatile @Nullable SentMutation sentMutation;
     private volatile @Nullable SentMutation earlierMutation;
     private volatile @Nullable Path changedFile;
+    private volatile boolean hasEffect;
 
     public Invocation(OutputStream stdout, OutputStream stderr) {
         this.stdout = new CountingOutputStream(stdout);
@@ -69,6 +70,11 @@ public final class Invocation {
         return latest != null && latest.job().mayHaveEffect() ? latest : earlierMutation;
     }
 
+    /** Records a change of the cluster that was not a job, so that a later failure does not claim no effect. */
+    public void recordEffect() {
+        hasEffect = true;
+    }
+
     /** Records that the command has changed {@code file}, so that a later failure does not claim no effect. */
     public void recordChangedFile(Path file) {
         changedFile = file;
@@ -81,7 +87,9 @@ public final class Invocation {
 
     /** Returns the exit code of a failure that has no classification. */
     int getFailureExitCode() {
-        return findEffectiveMutation() == null && changedFile == null ? ExitCodes.FAILED : ExitCodes.UNCERTAIN_OUTCOME;
+        return findEffectiveMutation() == null && changedFile == null && !hasEffect
+                ? ExitCodes.FAILED
+                : ExitCodes.UNCERTAIN_OUTCOME;
     }
 
     public OutputFormat getFormat() {

@@ -83,8 +83,8 @@ public final class Blocks {
         return removed == null ? block : decodeRemovedBlock(removed);
     }
 
-    /** Records that the version after {@code lineage} removes {@code blockId}, or fails unless that block is live. */
-    static void removeBlock(
+    /** Records that the version after {@code lineage} removes {@code blockId}, or fails unless that block is live. Returns its stored size. */
+    static int removeBlock(
             Decision decision, String table, byte[] tableKey, long firstBlockId, Lineage lineage, long blockId) {
         byte[] key = Keys.append(tableKey, blockId);
         LocatedBlock block = findBlock(decision.getView(), key);
@@ -97,6 +97,7 @@ public final class Blocks {
                         Family.REMOVED_BLOCKS,
                         key,
                         encodeRemovedBlock(LIVE_BLOCKS.encodeValue(block), lineage.getVersion() + 1));
+        return block.getLocation().getSize();
     }
 
     /**

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.PreparedCommit;
 import io.varve.engine.format.TableHead;
+import io.varve.engine.format.UsageEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
@@ -37,6 +39,9 @@ public final class Committer {
     private final long version;
     private final boolean isStepped;
     private long nextBlockId;
+    private long addedBytes;
+    private long removedBytes;
+    private boolean isDryRun;
 
     private Committer(Decision decision, String name, DatabaseEntry database, boolean isStepped) {
         this.isStepped = isStepped;
@@ -62,8 +67,19 @@ public final class Committer {
     }
 
     /** Commits on {@code database}. The caller writes the removals, and the entries of staged and uploaded blocks. */
-    static Response decideLastStep(Decision decision, Request request, DatabaseEntry database) {
-        return new Committer(decision, request.getDatabase(), database, /* isStepped= */ true).writeVersion(request);
+    static Response decideLastStep(Decision decision, Request request, DatabaseEntry database, PreparedCommit steps) {
+        Committer committer = new Committer(decision, request.getDatabase(), database, /* isStepped= */ true);
+        committer.addedBytes = steps.getAddedBytes();
+        committer.removedBytes = steps.getRemovedBytes();
+        return committer.writeVersion(request);
+    }
+
+    /** Fails as {@link #decideLastStep} would, except for the byte quota, which depends on the earlier steps. */
+    static void checkLastStep(Decision decision, Request request, DatabaseEntry database) {
+        Committer committer = new Committer(decision, request.getDatabase(), database, /* isStepped= */ true);
+        committer.isDryRun = true;
+        committer.writeVersion(request);
+        decision.discardEffects();
     }
 
     /** Without this, the decision would start again for each table whose pages are not cached. */
@@ -112,10 +128,20 @@ public final class Committer {
         for (TableChange change : commit.getChangesList()) {
             manifest.addTables(changeTable(change, locations));
         }
+        UsageEntry.Builder usage = Usage.getUsage(database).toBuilder();
+        Quotas quotas = new Quotas(Policies.resolvePolicy(view, name), request);
+        if (!isDryRun) {
+            quotas.checkBytes(usage.getStoredBytes(), addedBytes, removedBytes);
+        }
+        quotas.chargeCommit(usage, decision.getShardTimeMillis());
+        usage.setStoredBytes(usage.getStoredBytes() + addedBytes);
         CommitReceipt.Builder receipt = Databases.publishVersion(
                         decision,
                         request,
-                        database.toBuilder().setVersion(version).setNextBlockId(nextBlockId),
+                        database.toBuilder()
+                                .setVersion(version)
+                                .setNextBlockId(nextBlockId)
+                                .setUsage(usage),
                         manifest)
                 .setFirstBlockId(database.getNextBlockId())
                 .setAddedBlockCount((int) (nextBlockId - database.getNextBlockId()));
@@ -161,7 +187,8 @@ public final class Committer {
         }
         nextBlockId += change.getStagedBlockCount();
         for (int index = 0; locations != null && index < change.getAddedBlocksCount(); index++) {
-            putBlock(decision, tableKey, nextBlockId + index, version, change.getAddedBlocks(index), locations.next());
+            addedBytes += putBlock(
+                    decision, tableKey, nextBlockId + index, version, change.getAddedBlocks(index), locations.next());
         }
         nextBlockId += change.getAddedBlocksCount();
         Tables.HEADS.put(
@@ -201,11 +228,12 @@ public final class Committer {
         Blocks.prefetchBlocks(view, tableKey, change.getRemovedBlockIdsList());
         Lineage lineage = new Lineage(view, name, database, database.getVersion());
         for (long blockId : change.getRemovedBlockIdsList()) {
-            Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
+            removedBytes += Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
         }
     }
 
-    static void putBlock(
+    /** Returns the stored size of the block. */
+    static int putBlock(
             Decision decision, byte[] tableKey, long blockId, long version, NewBlock block, BlockLocation location) {
         BlockDescriptor.Builder descriptor = BlockDescriptor.newBuilder()
                 .setId(blockId)
@@ -224,6 +252,7 @@ public final class Committer {
                         .setBlock(descriptor)
                         .setLocation(location)
                         .build());
+        return location.getSize();
     }
 
     private FailureException newConflict(FailureCode code, String detail) {

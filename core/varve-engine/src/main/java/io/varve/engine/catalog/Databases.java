@@ -3,6 +3,7 @@ package io.varve.engine.catalog;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.UsageEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
@@ -37,6 +38,7 @@ public final class Databases {
         DatabaseEntry.Builder database = DatabaseEntry.newBuilder()
                 .setVersion(version)
                 .setFirstVersion(version)
+                .setUsage(UsageEntry.getDefaultInstance())
                 .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
         if (previous != null) {
             PreparedCommits.undoIfPresent(decision, request.getDatabase(), previous);
@@ -64,8 +66,16 @@ public final class Databases {
     }
 
     public static Response listDatabases(Query query, Request request) {
-        query.requireWholeLog();
         ListDatabases list = request.getListDatabases();
+        IndexView view = query.getView();
+        boolean hasPolicies = Policies.hasPolicies(view);
+        if (!list.getOnlyAutoCompacted()) {
+            query.requireWholeLog();
+        } else if (!hasPolicies) {
+            return Response.newBuilder()
+                    .setDatabasePage(DatabasePage.getDefaultInstance())
+                    .build();
+        }
         PageScan scan = new PageScan(
                 query,
                 Family.DATABASES,
@@ -75,17 +85,41 @@ public final class Databases {
         DatabasePage.Builder page = DatabasePage.newBuilder();
         while (scan.next()) {
             DatabaseEntry database = DATABASES.parseValue(scan.getValue());
-            if (!database.getDropped()) {
-                DatabaseDescriptor.Builder descriptor = DatabaseDescriptor.newBuilder()
-                        .setName(Keys.decodeName(scan.getKey(), 0))
-                        .setVersion(database.getVersion())
-                        .setCommitTimeMs(database.getCommitTimeMs());
-                scan.addEntry(descriptor.build(), page::addDatabases);
+            String name = Keys.decodeName(scan.getKey(), 0);
+            if (hasPolicies && (list.getWithUsage() || list.getOnlyAutoCompacted())) {
+                scan.recordSeek();
+            }
+            if (!database.getDropped()
+                    && (!list.getOnlyAutoCompacted()
+                            || Policies.resolvePolicy(view, name).getAutoCompaction())) {
+                scan.addEntry(describeDatabase(view, name, database, list.getWithUsage()), page::addDatabases);
             }
         }
         return Response.newBuilder()
                 .setDatabasePage(page.setHasMore(scan.finishPage()))
                 .build();
+    }
+
+    public static Response getUsage(Query query, Request request) {
+        query.requireWholeLog();
+        String name = request.getDatabase();
+        DatabaseDescriptor descriptor =
+                describeDatabase(query.getView(), name, getDatabase(query.getView(), name), /* withUsage= */ true);
+        return Response.newBuilder()
+                .setDatabasePage(DatabasePage.newBuilder().addDatabases(descriptor))
+                .build();
+    }
+
+    private static DatabaseDescriptor describeDatabase(
+            IndexView view, String name, DatabaseEntry database, boolean withUsage) {
+        DatabaseDescriptor.Builder descriptor = DatabaseDescriptor.newBuilder()
+                .setName(name)
+                .setVersion(database.getVersion())
+                .setCommitTimeMs(database.getCommitTimeMs());
+        if (withUsage) {
+            descriptor.setUsage(Usage.describeUsage(view, name, database));
+        }
+        return descriptor.build();
     }
 
     /** Returns the entry of a name, also if its database was dropped. */

@@ -74,6 +74,7 @@ public final class ReleaseQueue {
         GarbageScan scan = new GarbageScan(view, name, requireNonNull(Databases.findEntry(view, name)));
         GarbageScan.Page page = scan.readPage(GarbageScan.ALL_FAMILIES, entry.getContinuation(), maxEntryCount);
         Relocations.releaseBlocks(decision, scan.getLocations(page.entries()));
+        Usage.releaseBlocks(decision, name, page.entries());
         for (GarbageScan.Entry garbage : page.entries()) {
             decision.getBatch().delete(garbage.family(), garbage.key().toByteArray());
             deletedBytes.merge(

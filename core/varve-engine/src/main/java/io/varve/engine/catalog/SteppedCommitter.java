@@ -60,11 +60,11 @@ public final class SteppedCommitter {
         this.request = request;
         this.database = Databases.getDatabase(decision.getView(), request.getDatabase()).toBuilder();
         ByteString fingerprint = computeFingerprint(request, journalRevision);
-        if (!database.getPreparedCommit().getFingerprint().equals(fingerprint)) {
+        if (!database.getPreparedCommit().getFingerprint().equals(fingerprint)
+                || !database.getPreparedCommit().hasAddedBytes()) {
             PreparedCommits.undoIfPresent(decision, request.getDatabase(), database.build());
             // A dry run, so that a conflict refuses the commit before any step has written entries.
-            Committer.decideLastStep(decision, request, database.build());
-            decision.discardEffects();
+            Committer.checkLastStep(decision, request, database.build());
             reserveBlockIds(database, request.getCommit(), fingerprint);
         }
         this.prepared = database.getPreparedCommit().toBuilder();
@@ -109,7 +109,8 @@ public final class SteppedCommitter {
                 request,
                 database.clearPreparedCommit()
                         .setNextBlockId(prepared.getFirstBlockId())
-                        .build());
+                        .build(),
+                prepared.build());
     }
 
     private void endStepIfFull() {
@@ -135,7 +136,8 @@ public final class SteppedCommitter {
         Lineage lineage = new Lineage(view, name, database.build(), database.getVersion());
         for (long blockId : blockIds) {
             endStepIfFull();
-            Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
+            int size = Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId);
+            prepared.setRemovedBytes(prepared.getRemovedBytes() + size);
             table.setRemovedBlockCount(table.getRemovedBlockCount() + 1);
         }
     }
@@ -166,7 +168,7 @@ public final class SteppedCommitter {
         for (NewBlock block : change.getAddedBlocksList().subList(writtenCount, change.getAddedBlocksCount())) {
             endStepIfFull();
             long blockId = table.getFirstBlockId() + table.getBlockCount();
-            Committer.putBlock(decision, tableKey, blockId, database.getVersion() + 1, block, locations.next());
+            putBlock(tableKey, blockId, block, locations.next());
             table.setBlockCount(table.getBlockCount() + 1);
         }
     }
@@ -221,11 +223,16 @@ public final class SteppedCommitter {
             }
             byte[] tableKey = Tables.encodeTableKey(request.getDatabase(), change.getTable());
             for (NewBlock block : change.getAddedBlocksList()) {
-                Committer.putBlock(decision, tableKey, blockId++, database.getVersion() + 1, block, locations.next());
+                putBlock(tableKey, blockId++, block, locations.next());
             }
             table.setBlockCount(table.getBlockCount() + change.getAddedBlocksCount())
                     .setDigest(BlockCodec.extendDigest(table.getDigest(), change.getAddedBlocksList()));
         }
+    }
+
+    private void putBlock(byte[] tableKey, long blockId, NewBlock block, BlockLocation location) {
+        int size = Committer.putBlock(decision, tableKey, blockId, database.getVersion() + 1, block, location);
+        prepared.setAddedBytes(prepared.getAddedBytes() + size);
     }
 
     private PreparedTable.Builder getTable(String name) {
@@ -245,8 +252,10 @@ public final class SteppedCommitter {
 
     private static void reserveBlockIds(DatabaseEntry.Builder database, Commit commit, ByteString fingerprint) {
         long blockId = database.getNextBlockId();
-        PreparedCommit.Builder prepared =
-                PreparedCommit.newBuilder().setFingerprint(fingerprint).setFirstBlockId(blockId);
+        PreparedCommit.Builder prepared = PreparedCommit.newBuilder()
+                .setFingerprint(fingerprint)
+                .setFirstBlockId(blockId)
+                .setAddedBytes(0);
         for (TableChange change : commit.getChangesList()) {
             prepared.addTablesBuilder().setTable(change.getTable()).setFirstBlockId(blockId);
             blockId += (long) change.getStagedBlockCount() + change.getAddedBlocksCount();

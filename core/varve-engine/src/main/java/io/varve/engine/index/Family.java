@@ -47,6 +47,8 @@ public enum Family {
     OFFSETS(51, Access.RANGE),
     /** The bounds of the new rows of each upsert or replacement. */
     INSERTIONS(52, Access.RANGE),
+    /** The policies of this shard's databases, and a copy of the policy of each name prefix. */
+    POLICIES(60, Access.RESIDENT),
     /** The key prefixes to sweep, by due time. */
     SWEEPS(12, Access.RANGE);
 

@@ -36,6 +36,7 @@ final class Leader {
     private final UploadGenerations uploadGenerations;
     private final CommitStepper commitStepper;
     private final LogShare logShare;
+    private final ReadCounter readCounter;
     private final EventLoop eventLoop;
     private final int inlineCommitBytes;
 
@@ -45,6 +46,7 @@ final class Leader {
         this.logShare = new LogShare(epoch.getEnvironment(), context.neighborEndNanos());
         this.epoch = epoch;
         this.watchers = new Watchers(epoch);
+        this.readCounter = new ReadCounter(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
         this.commitStepper = new CommitStepper(eventLoop);
         this.maintenance = new Maintenance(epoch, root, context, uploadGenerations);
@@ -122,6 +124,13 @@ final class Leader {
         readState(job).whenComplete((response, error) -> {
             if (error == null) {
                 job.reply.complete(response);
+                if (job.request.hasCommit() && response.hasReceipt()) {
+                    job.timer.logIfSlow(
+                            epoch.getLog().shard(),
+                            job.request,
+                            response,
+                            epoch.getEnvironment().nanoTime());
+                }
             } else {
                 reportError(error, job.reply);
             }
@@ -177,6 +186,8 @@ final class Leader {
             return continueLater(job, commitStepper.recordStep(job, view));
         }
         applyDecision(job, decision);
+        job.timer.recordDecision(epoch.getEnvironment().nanoTime());
+        readCounter.recordResponse(request, response);
         commitStepper.releaseDatabase(job);
         watchers.notifyWaiters(request.getDatabase());
         // A durable record proves leadership. An answer without one, such as a replay, needs a read of the stream
@@ -191,7 +202,9 @@ final class Leader {
             job.resumeKey = query.getNextKey();
             return continueLater(job, job);
         }
-        return releaseResponse(response, query.getRequiredPosition(), query.requiresLatest());
+        readCounter.recordResponse(job.request, response);
+        return releaseResponse(
+                readCounter.addUnsavedCounts(response), query.getRequiredPosition(), query.requiresLatest());
     }
 
     private Response describeLog(IndexView view, GetLogPosition request) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One request for a shard's leader. After {@link #submit}, it is confined to the event loop. */
 final class LeaderJob extends RequestJob {
     final boolean isMutation;
+    final CommitTimer timer = new CommitTimer(getArrivalNanos());
 
     /** The view of the previous step of a large commit, whose pages the next step keeps. Null before the first step. */
     @Nullable
@@ -23,6 +24,7 @@ final class LeaderJob extends RequestJob {
 
     LeaderJob(AdmissionQueue queue, ShardRole role, Request request) {
         super(queue, role, request);
+
         isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
     }
 
@@ -32,6 +34,7 @@ final class LeaderJob extends RequestJob {
         if (leader == null) {
             reply.complete(role.newNotLeaderResponse());
         } else {
+            timer.recordStart(leader.getEpoch().getEnvironment().nanoTime());
             leader.executeRequest(this);
         }
     }

@@ -9,6 +9,7 @@ import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
+import io.varve.engine.reclaim.DatabaseTasks;
 import io.varve.engine.reclaim.Eraser;
 import io.varve.engine.reclaim.ReclaimContext;
 import io.varve.engine.reclaim.Releaser;
@@ -71,7 +72,14 @@ final class Maintenance {
                 new Eraser(reclaimContext, checkpointer, sweeper, timers::getFirstDueMillis, options.sweepInterval()));
         // Each round of the releaser repeats a failed migration.
         runTask("erasure migration", releaser::migrateShard);
-        repeatTask("release", options.sweepInterval(), releaser::runRound);
+
+        DatabaseTasks databaseTasks = new DatabaseTasks(reclaimContext);
+        repeatTask("release", options.sweepInterval(), () -> {
+            // It can take hours, so the release does not wait for it.
+            runTask("usage migration", databaseTasks::countOldBlocks);
+            return runTask("expiry by policy", databaseTasks::expireByPolicies)
+                    .thenCompose(ignored -> releaser.runRound());
+        });
         // The first round is early, so that leaders with short epochs still reclaim.
         repeatTask(
                 "queued sweep",

@@ -7,6 +7,7 @@ import io.varve.engine.catalog.ErasureQueue;
 import io.varve.engine.catalog.Expiry;
 import io.varve.engine.catalog.History;
 import io.varve.engine.catalog.Offsets;
+import io.varve.engine.catalog.Policies;
 import io.varve.engine.catalog.Restorer;
 import io.varve.engine.catalog.Tables;
 import io.varve.engine.catalog.Tags;
@@ -68,6 +69,7 @@ final class Operations {
             case RESTORE -> Restorer.decideRestore(decision, request);
             case EXPIRE_VERSIONS ->
                 Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));
+            case SET_POLICY -> Policies.setPolicy(decision, request);
             case CREATE_DATABASE -> Databases.createDatabase(decision, request);
             case DROP_DATABASE -> {
                 Transactions.abortAllTransactions(decision, request.getDatabase());
@@ -94,6 +96,8 @@ final class Operations {
             case LIST_BLOCKS -> Blocks.listBlocks(query, request);
             case READ_BLOCK -> Blocks.locateBlock(query, request);
             case LIST_DATABASES -> Databases.listDatabases(query, request);
+            case GET_USAGE -> Databases.getUsage(query, request);
+            case LIST_POLICIES -> Policies.listPolicies(query, request);
             case GET_TRANSACTION -> TransactionQueries.getTransaction(query, request);
             case LIST_TRANSACTIONS -> TransactionQueries.listTransactions(query, request);
             case LIST_BATCHES -> TransactionQueries.listBatches(query, request);

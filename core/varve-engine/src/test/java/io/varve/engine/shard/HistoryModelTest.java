@@ -33,6 +33,7 @@ import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.EstimateRelease;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
@@ -100,6 +101,11 @@ class HistoryModelTest {
         for (DatabaseModel model : models) {
             new HistoryVerifier(fixture, reader::readFromStore, model).verifyDatabase();
             retainedBlocks.addAll(model.getRetainedBlocks());
+            Response usage = reader.readFromStore(newRequest(model).setGetUsage(GetUsage.getDefaultInstance()));
+            assertThat(usage.getDatabasePage().getDatabases(0).getUsage().getStoredBytes())
+                    .isEqualTo(model.getRetainedBlocks().stream()
+                            .mapToLong(ByteString::size)
+                            .sum());
         }
         verifyStoredBlocks(retainedBlocks);
         concurrentChecks.forEach(check -> assertThat(check.join().findings())

@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
+import io.varve.engine.index.IndexOptions;
+import io.varve.engine.stream.WritePolicy;
+import io.varve.protocol.v1.EstimateRelease;
+import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -55,6 +61,34 @@ class MigrationTest {
                         .toList());
         // One copy of each segment with a block, two seals with one key and one with three.
         assertThat(fixture.listKeys("log/")).hasSize(COMMIT_COUNT + 5).hasSizeLessThan(initialKeyCount);
+    }
+
+    @Test
+    void countsOldBlocksWhileOthersAreAddedAndReleased() throws IOException {
+        EngineOptions options = new EngineOptions(
+                Duration.ofDays(1),
+                Duration.ofSeconds(5),
+                Duration.ofMillis(300),
+                1 << 20,
+                new IndexOptions(32, 2048, 2),
+                WritePolicy.HEDGED);
+        ShardFixture fixture = new ShardFixture(2, options, ShardFixture.readArchive("crashed-0.1.0.zip"));
+        ShardFixture.TestNode leader = fixture.startLeader();
+        assertThat(leader.getUsage().hasStoredBytes()).isFalse();
+        for (int index = 0; index < 30; index++) {
+            Request.Builder replacement = fixture.newCommit("replacement-" + index);
+            replacement.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(1 + index * 19L % COMMIT_COUNT);
+            assertThat(leader.execute(replacement).hasReceipt()).isTrue();
+            leader.execute(fixture.newRequest()
+                    .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(5)));
+        }
+        fixture.environment.runFor(Duration.ofMinutes(1));
+
+        Response scan = leader.execute(fixture.newRequest()
+                .setEstimateRelease(EstimateRelease.newBuilder().setDrop(true)));
+        assertThat(leader.getUsage().getStoredBytes())
+                .isPositive()
+                .isEqualTo(scan.getReleaseEstimate().getStoredBytes());
     }
 
     private static void verifyState(ShardFixture fixture, ShardFixture.TestNode leader) {

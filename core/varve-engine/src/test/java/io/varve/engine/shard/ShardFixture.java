@@ -22,11 +22,13 @@ import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TableChange;
+import io.varve.protocol.v1.UsageDescriptor;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
@@ -204,6 +206,13 @@ final class ShardFixture {
                     .getLogStatus()
                     .getUploadGeneration();
             return environment.await(new BlockStore(client).uploadBlocks(0, generation, request.build())).toBuilder();
+        }
+
+        UsageDescriptor getUsage() {
+            return execute(newRequest().setGetUsage(GetUsage.getDefaultInstance()))
+                    .getDatabasePage()
+                    .getDatabases(0)
+                    .getUsage();
         }
 
         long readLatestVersion() {

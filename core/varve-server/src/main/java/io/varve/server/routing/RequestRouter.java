@@ -21,6 +21,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -215,7 +216,7 @@ public final class RequestRouter {
 
     private CompletableFuture<Response> sendUploaded(ShardRoute route, Request request, long generation) {
         long timeoutNanos = Requests.getTimeoutNanos(request);
-        long deadlineNanos = environment.nanoTime() + timeoutNanos;
+        long startNanos = environment.nanoTime();
         return workerQueue
                 .submitWrite(
                         request.getDatabase(),
@@ -226,9 +227,17 @@ public final class RequestRouter {
                         request.getSerializedSize(),
                         () -> blockStore.uploadBlocks(route.getIndex(), generation, request))
                 .handle((uploaded, error) -> error == null
-                        ? leaderCaller.callLeader(route, limitTimeout(uploaded, deadlineNanos))
+                        ? leaderCaller.callLeader(
+                                route, limitTimeout(addUploadTime(uploaded, startNanos), startNanos + timeoutNanos))
                         : CompletableFuture.completedFuture(ErrorResponses.describeStoreError(error)))
                 .thenCompose(Function.identity());
+    }
+
+    private Request addUploadTime(Request request, long startNanos) {
+        long uploadMillis = TimeUnit.NANOSECONDS.toMillis(environment.nanoTime() - startNanos);
+        return request.toBuilder()
+                .setInternal(request.getInternal().toBuilder().setUploadMs(uploadMillis))
+                .build();
     }
 
     private boolean fitsInline(Request request) {

@@ -29,9 +29,7 @@ public final class Authorizer {
         CompletableFuture<Response> response = request.hasListDatabases() && !grant.coversAllDatabases()
                 ? listCoveredDatabases(grant, request)
                 : node.handle(request);
-        return grant.permission().includes(Permission.ADMIN) && grant.coversAllDatabases()
-                ? response
-                : response.thenApply(StoreDetails::removeDetails);
+        return isOperator(grant) ? response : response.thenApply(StoreDetails::removeDetails);
     }
 
     /** Returns the failure for a request that {@code grant} does not allow, or null. It reads no field of the operation. */
@@ -39,6 +37,12 @@ public final class Authorizer {
         if (request.hasInternal() || request.hasPeer()) {
             return Failures.newResponse(
                     FailureCode.INVALID_ARGUMENT, "Request.internal and Request.peer are valid only between nodes");
+        }
+        // A tenant's administrator must not lift its own quota, or see the policies of others.
+        if ((request.hasSetPolicy() || request.hasListPolicies()) && !isOperator(grant)) {
+            return Failures.newResponse(
+                    FailureCode.PERMISSION_DENIED,
+                    "Token '" + grant.name() + "' lacks the admin permission on all databases, which policies require");
         }
         Permission required = getRequiredPermission(request.getOperationCase());
         if (request.hasGetClusterStatus()
@@ -56,6 +60,10 @@ public final class Authorizer {
                                 request.getOperationCase().name().toLowerCase(Locale.ROOT)));
     }
 
+    private static boolean isOperator(Grant grant) {
+        return grant.permission().includes(Permission.ADMIN) && grant.coversAllDatabases();
+    }
+
     /** The switch has no default, so a new operation does not compile until it has a permission. */
     private static Permission getRequiredPermission(Request.OperationCase operation) {
         return switch (operation) {
@@ -69,7 +77,8 @@ public final class Authorizer {
             // Deleting a tag can expire its version, and a writer must not be able to destroy history.
             case CREATE_DATABASE, DROP_DATABASE, DELETE_TAG, EXPIRE_VERSIONS -> Permission.ADMIN;
             case COMMIT_ROWS, ENCODE_ROWS -> Permission.WRITE;
-            case READ_ROWS -> Permission.READ;
+            case READ_ROWS, GET_USAGE -> Permission.READ;
+            case SET_POLICY, LIST_POLICIES -> Permission.ADMIN;
             case PEER -> Permission.NODE;
         };
     }

@@ -1,0 +1,123 @@
+package io.varve.client;
+
+import io.varve.protocol.Failures;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.PolicyDescriptor;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.SetPolicy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Changes and lists policies. Each call blocks, and requires the admin permission on all databases. */
+public final class ClusterPolicies {
+    private final VarveClient client;
+
+    ClusterPolicies(VarveClient client) {
+        this.client = client;
+    }
+
+    /** Changes the settings that {@code policy} has, and keeps the others. The policy outlives a drop of the database. */
+    public void setPolicy(String database, Policy policy) {
+        startChange(
+                        client.getDatabase(database),
+                        SetPolicy.newBuilder().setSettings(policy.toMessage()).build())
+                .awaitResult();
+    }
+
+    /** Removes the policy of {@code database}, if it has one. The policies of its prefixes then apply. */
+    public void removePolicy(String database) {
+        startChange(
+                        client.getDatabase(database),
+                        SetPolicy.newBuilder().setRemove(true).build())
+                .awaitResult();
+    }
+
+    /**
+     * Like {@link #setPolicy}, for all present and future databases whose names start with {@code prefix}. Every shard
+     * stores a copy. After an {@link UncertainOutcomeException} only some may have the change, so repeat the call.
+     */
+    public void setPrefixPolicy(String prefix, Policy policy) {
+        changeAllShards(SetPolicy.newBuilder()
+                .setDatabasePrefix(prefix)
+                .setSettings(policy.toMessage())
+                .build());
+    }
+
+    public void removePrefixPolicy(String prefix) {
+        changeAllShards(
+                SetPolicy.newBuilder().setDatabasePrefix(prefix).setRemove(true).build());
+    }
+
+    /** Returns all policies in name order. */
+    public List<PolicyInfo> listPolicies() {
+        List<Database> shards = selectShardHandles();
+        Map<PolicyDescriptor, Long> copyCounts = Listing.readConcurrently(shards.stream()
+                        .map(shard ->
+                                new Listing<>(PageSources.listPolicies(shard, PolicyDescriptor.getDefaultInstance())))
+                        .toList())
+                .stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(policy -> policy, Collectors.counting()));
+        List<PolicyInfo> policies = new ArrayList<>();
+        copyCounts.forEach((policy, copyCount) -> policies.add(new PolicyInfo(
+                policy.getName(),
+                policy.getIsPrefix(),
+                Policy.fromMessage(policy.getSettings()),
+                !policy.getIsPrefix() || copyCount == shards.size())));
+        policies.sort(Comparator.comparing(PolicyInfo::name).thenComparing(PolicyInfo::isPrefix));
+        return policies;
+    }
+
+    private void changeAllShards(SetPolicy change) {
+        List<Database> shards = selectShardHandles();
+        List<Call<CommitResult>> calls =
+                shards.stream().map(shard -> startChange(shard, change)).toList();
+        List<VarveException> errors = new ArrayList<>();
+        Map<String, RequestId> appliedIds = new HashMap<>();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            try {
+                appliedIds.put(
+                        shards.get(shard).getName(),
+                        RequestId.parse(calls.get(shard).awaitResult().requestId()));
+            } catch (VarveException e) {
+                errors.add(e instanceof UncertainOutcomeException ? 0 : errors.size(), e);
+            }
+        }
+        if (errors.isEmpty()) {
+            return;
+        }
+        VarveException error = errors.get(0);
+        if (appliedIds.isEmpty()) {
+            throw error;
+        }
+        // A plain error would claim that no shard changed (P3).
+        Map.Entry<String, RequestId> applied = appliedIds.entrySet().iterator().next();
+        String message = "Only %d of %d shards confirmed the policy change, so repeat it. %s"
+                .formatted(appliedIds.size(), shards.size(), error.getMessage());
+        throw new UncertainOutcomeException(
+                applied.getKey(),
+                RequestIdentity.ofRequestId(applied.getValue()),
+                Failures.newFailure(error.getCode(), message).build());
+    }
+
+    private static Call<CommitResult> startChange(Database database, SetPolicy change) {
+        return database.startMutation(Request.newBuilder().setSetPolicy(change), CommitResult::fromResponse);
+    }
+
+    /** Returns, for each shard, the handle of a name that hashes to it, because routing and the ledger work by name. */
+    private List<Database> selectShardHandles() {
+        int shardCount = client.getClusterStatus().shards().size();
+        Map<Integer, Database> handles = new TreeMap<>();
+        for (int index = 0; handles.size() < shardCount; index++) {
+            String name = "policies-" + index;
+            handles.putIfAbsent(Requests.getShard(name, shardCount), client.getDatabase(name));
+        }
+        return List.copyOf(handles.values());
+    }
+}

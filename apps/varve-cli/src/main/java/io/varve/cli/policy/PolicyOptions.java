@@ -1,0 +1,110 @@
+package io.varve.cli.policy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
+import io.varve.cli.output.Fields;
+import io.varve.client.Policy;
+import io.varve.node.options.DurationConverter;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The settings of a policy, as options and in results. */
+final class PolicyOptions {
+    private static final String FOREVER = "forever";
+    private static final String UNLIMITED = "unlimited";
+
+    private enum Compaction {
+        AUTO,
+        OFF
+    }
+
+    @Option(
+            names = "--retain",
+            paramLabel = "DURATION",
+            converter = RetentionConverter.class,
+            description = "Expires each untagged version this long after it was replaced, such as 30d, or 'forever'.")
+    private @Nullable Duration retention;
+
+    @Option(
+            names = "--compact",
+            paramLabel = "MODE",
+            description = "'auto' merges the small blocks of typed tables; 'off' does not.")
+    private @Nullable Compaction compaction;
+
+    @Option(
+            names = "--max-bytes",
+            paramLabel = "N",
+            converter = QuotaConverter.class,
+            description = "The quota on each database's stored bytes, or 'unlimited'.")
+    private @Nullable Long maxBytes;
+
+    @Option(
+            names = "--max-commit-rate",
+            paramLabel = "N",
+            converter = QuotaConverter.class,
+            description = "The quota on each database's commits per second, or 'unlimited'.")
+    private @Nullable Long maxCommitRate;
+
+    Policy toPolicy() {
+        Policy policy = new Policy(
+                retention, compaction == null ? null : compaction == Compaction.AUTO, maxBytes, maxCommitRate);
+        checkArgument(
+                !policy.equals(Policy.EMPTY),
+                "Expected at least one of --retain, --compact, --max-bytes and --max-commit-rate");
+        checkArgument(maxCommitRate == null || maxCommitRate > 0, "--max-commit-rate is 0; expected at least 1");
+        return policy;
+    }
+
+    static Fields addSettings(Fields fields, Policy policy) {
+        Boolean isAutomatic = policy.autoCompaction();
+        Duration retention = policy.retention();
+        return fields.add("retain", retention == null ? null : formatRetention(retention))
+                .add("compact", isAutomatic == null ? null : isAutomatic ? Compaction.AUTO : Compaction.OFF)
+                .add("max_bytes", formatQuota(policy.maxBytes()))
+                .add("max_commit_rate", formatQuota(policy.maxCommitRate()));
+    }
+
+    private static String formatRetention(Duration retention) {
+        if (retention.equals(Policy.FOREVER)) {
+            return FOREVER;
+        }
+        for (String unit : List.of("d", "h", "m", "s")) {
+            long unitMillis = new DurationConverter().convert(1 + unit).toMillis();
+            if (retention.toMillis() % unitMillis == 0) {
+                return retention.toMillis() / unitMillis + unit;
+            }
+        }
+        return retention.toMillis() + "ms";
+    }
+
+    private static @Nullable Object formatQuota(@Nullable Long quota) {
+        return quota != null && quota == Policy.UNLIMITED ? UNLIMITED : quota;
+    }
+
+    static final class RetentionConverter implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return text.equals(FOREVER) ? Policy.FOREVER : new DurationConverter().convert(text);
+        }
+    }
+
+    static final class QuotaConverter implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            if (text.equals(UNLIMITED)) {
+                return Policy.UNLIMITED;
+            }
+            Long quota = Longs.tryParse(text);
+            if (quota == null || quota < 0) {
+                throw new TypeConversionException(
+                        "'" + text + "' is not a quota; expected a non-negative integer or 'unlimited'");
+            }
+            return quota;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.varve.engine.catalog;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.primitives.Longs;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.PolicyEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.Request;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * One pass over a shard's databases, which expires versions by their policies. An expiry reads its policy in its own
+ * decision, so none follows a change of that policy in the log.
+ *
+ * @param startMillis the leader's time of day at the previous pass
+ * @param endMillis its time of day at this pass. The two only select the databases that are due
+ */
+public record RetentionPass(long startMillis, long endMillis) {
+    private static final int DATABASES_PER_STEP = 128;
+
+    /** An expiry causes a scan of its database and an erasure, so it is rare compared with the retention. */
+    private static final int EXPIRIES_PER_RETENTION = 10;
+
+    private static final long MAX_PERIOD_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+    /** Visits databases from {@code minName} on, and returns the name at which the next step continues, if one is left. */
+    public Optional<String> runStep(Decision decision, String minName, Function<String, OptionalLong> minBaseVersions) {
+        IndexView view = decision.getView();
+        if (!Policies.hasPolicies(view)) {
+            return Optional.empty();
+        }
+        Cursor cursor = view.scan(Family.DATABASES, Keys.encode(minName), Keys.getNamesEnd());
+        boolean hasExpired = false;
+        for (int databaseCount = 0; cursor.next(); databaseCount++) {
+            String name = Keys.decodeName(cursor.getKey(), 0);
+            if (hasExpired || databaseCount == DATABASES_PER_STEP) {
+                return Optional.of(name);
+            }
+            DatabaseEntry database = Databases.DATABASES.parseValue(cursor.getValue());
+            PolicyEntry policy = Policies.resolvePolicy(view, name);
+            if (!database.getDropped()
+                    && Retention.getHorizon(database) < database.getVersion()
+                    && isDue(name, policy)) {
+                Request expiry = Request.newBuilder()
+                        .setDatabase(name)
+                        .setClientTimeMs(decision.getWallTime().nodeMillis())
+                        .setExpireVersions(ExpireVersions.newBuilder().setMinAgeMs(policy.getRetentionMs()))
+                        .build();
+                Expiry.expireVersions(decision, expiry, minBaseVersions.apply(name));
+                hasExpired = true;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A database is due once in each period, at a phase that depends on its name, and after a change of its retention. */
+    private boolean isDue(String name, PolicyEntry policy) {
+        if (!policy.hasRetentionMs() || policy.getRetentionMs() > endMillis) {
+            return false;
+        }
+        int periodMillis =
+                (int) Longs.constrainToRange(policy.getRetentionMs() / EXPIRIES_PER_RETENTION, 1, MAX_PERIOD_MILLIS);
+        int phaseMillis = Math.floorMod(Hashing.xxh3_64().hashCharsToLong(name), periodMillis);
+        return policy.getRetentionChangeTimeMs() >= startMillis
+                || (startMillis + phaseMillis) / periodMillis != (endMillis + phaseMillis) / periodMillis;
+    }
+}

@@ -1,0 +1,153 @@
+package io.varve.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.UsageEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.UsageDescriptor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Keeps the usage counters in each database's entry, which every commit writes anyway. */
+public final class Usage {
+    private Usage() {}
+
+    /** Adds {@code readCounts}, by database name, to the stored counts. */
+    public static void addReads(Decision decision, Map<String, Long> readCounts) {
+        readCounts.forEach((name, readCount) -> {
+            DatabaseEntry database = requireNonNull(Databases.findEntry(decision.getView(), name));
+            UsageEntry usage = getUsage(database);
+            putUsage(decision, name, database, usage.toBuilder().setReadCount(usage.getReadCount() + readCount));
+        });
+    }
+
+    /**
+     * Counts up to {@code maxEntryCount} blocks from store format 1, in the databases from {@code minName} on.
+     * Returns the name at which the next step continues, if one is left.
+     */
+    public static Optional<String> countOldBlocks(Decision decision, String minName, int maxEntryCount) {
+        Cursor cursor = decision.getView().scan(Family.DATABASES, Keys.encode(minName), Keys.getNamesEnd());
+        for (int entryCount = 0; cursor.next(); entryCount++) {
+            String name = Keys.decodeName(cursor.getKey(), 0);
+            DatabaseEntry database = Databases.DATABASES.parseValue(cursor.getValue());
+            if (!database.getDropped() && !isComplete(getUsage(database))) {
+                countNextBlocks(decision, name, database, maxEntryCount);
+                return Optional.of(name);
+            }
+            if (entryCount >= maxEntryCount) {
+                return Optional.of(name);
+            }
+        }
+        return Optional.empty();
+    }
+
+    static UsageEntry getUsage(DatabaseEntry database) {
+        return database.hasUsage()
+                ? database.getUsage()
+                : UsageEntry.newBuilder()
+                        .setFirstCountedBlockId(PreparedCommits.getFirstUncommittedId(database))
+                        .build();
+    }
+
+    static UsageDescriptor describeUsage(IndexView view, String name, DatabaseEntry database) {
+        UsageEntry usage = getUsage(database);
+        UsageDescriptor.Builder descriptor = UsageDescriptor.newBuilder()
+                .setCommitCount(database.getVersion() - database.getFirstVersion())
+                .setReadCount(usage.getReadCount())
+                .setNextBlockId(PreparedCommits.getFirstUncommittedId(database))
+                .setPolicy(Policies.toMessage(Policies.resolvePolicy(view, name)));
+        if (isComplete(usage)) {
+            descriptor.setStoredBytes(usage.getStoredBytes());
+        }
+        return descriptor.build();
+    }
+
+    /** Subtracts the counted blocks among {@code entries}, which {@code decision} deletes. */
+    static void releaseBlocks(Decision decision, String name, List<GarbageScan.Entry> entries) {
+        DatabaseEntry database = requireNonNull(Databases.findEntry(decision.getView(), name));
+        UsageEntry usage = getUsage(database);
+        long releasedBytes = 0;
+        for (GarbageScan.Entry entry : entries) {
+            if (GarbageScan.BLOCK_FAMILIES.contains(entry.family())
+                    && isCounted(usage, entry.key().toByteArray())) {
+                releasedBytes += getOwnedBytes(database, Blocks.decodeBlock(entry.family(), entry.value()));
+            }
+        }
+        if (releasedBytes > 0 && !database.getDropped()) {
+            putUsage(
+                    decision, name, database, usage.toBuilder().setStoredBytes(usage.getStoredBytes() - releasedBytes));
+        }
+    }
+
+    /** A removal moves a block between the two families under the same key, so a step covers one key range of both. */
+    private static void countNextBlocks(Decision decision, String name, DatabaseEntry database, int maxEntryCount) {
+        UsageEntry usage = getUsage(database);
+        byte[] startKey = usage.getNextCountKey().isEmpty()
+                ? Keys.encode(name)
+                : usage.getNextCountKey().toByteArray();
+        byte[] endKey = Keys.getPrefixEnd(Keys.encode(name));
+        boolean isLastStep = true;
+        NavigableMap<byte[], Long> sizesByKey = new TreeMap<>(Arrays::compareUnsigned);
+        for (Family family : GarbageScan.BLOCK_FAMILIES) {
+            Cursor cursor = decision.getView().scan(family, startKey, endKey);
+            for (int entryCount = 0; cursor.next(); entryCount++) {
+                byte[] key = cursor.getKey();
+                if (entryCount == maxEntryCount) {
+                    endKey = key;
+                    isLastStep = false;
+                    break;
+                }
+                if (!isCounted(usage, key)) {
+                    sizesByKey.put(key, getOwnedBytes(database, Blocks.decodeBlock(family, cursor.getValue())));
+                }
+            }
+        }
+        long countedBytes = sizesByKey.headMap(endKey).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        UsageEntry.Builder updated = usage.toBuilder().setStoredBytes(usage.getStoredBytes() + countedBytes);
+        putUsage(
+                decision,
+                name,
+                database,
+                isLastStep
+                        ? updated.clearFirstCountedBlockId().clearNextCountKey()
+                        : updated.setNextCountKey(ByteString.copyFrom(endKey)));
+    }
+
+    /** Block ids start at 1. */
+    private static boolean isComplete(UsageEntry usage) {
+        return usage.getFirstCountedBlockId() <= 1;
+    }
+
+    private static boolean isCounted(UsageEntry usage, byte[] blockKey) {
+        return Blocks.decodeBlockId(blockKey) >= usage.getFirstCountedBlockId()
+                || Arrays.compareUnsigned(blockKey, usage.getNextCountKey().toByteArray()) < 0;
+    }
+
+    /** Returns zero for a block of a dropped database with the same name. */
+    private static long getOwnedBytes(DatabaseEntry database, LocatedBlock block) {
+        return block.getBlock().getAddedVersion() < database.getFirstVersion()
+                ? 0
+                : block.getLocation().getSize();
+    }
+
+    /** Keeps the entry's log position, so that no read of a version waits for a counter. */
+    private static void putUsage(Decision decision, String name, DatabaseEntry database, UsageEntry.Builder usage) {
+        Databases.DATABASES.put(
+                decision.getBatch(),
+                Keys.encode(name),
+                database.toBuilder().setUsage(usage).build());
+    }
+}

@@ -1,0 +1,72 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class PolicySettings(_message.Message):
+    __slots__ = ("retention_ms", "auto_compaction", "max_bytes", "max_commit_rate")
+    RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
+    AUTO_COMPACTION_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    MAX_COMMIT_RATE_FIELD_NUMBER: _ClassVar[int]
+    retention_ms: int
+    auto_compaction: bool
+    max_bytes: int
+    max_commit_rate: int
+    def __init__(self, retention_ms: _Optional[int] = ..., auto_compaction: bool = ..., max_bytes: _Optional[int] = ..., max_commit_rate: _Optional[int] = ...) -> None: ...
+
+class SetPolicy(_message.Message):
+    __slots__ = ("database_prefix", "settings", "remove")
+    DATABASE_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    SETTINGS_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_FIELD_NUMBER: _ClassVar[int]
+    database_prefix: str
+    settings: PolicySettings
+    remove: bool
+    def __init__(self, database_prefix: _Optional[str] = ..., settings: _Optional[_Union[PolicySettings, _Mapping]] = ..., remove: bool = ...) -> None: ...
+
+class ListPolicies(_message.Message):
+    __slots__ = ("after", "limit")
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    after: PolicyDescriptor
+    limit: int
+    def __init__(self, after: _Optional[_Union[PolicyDescriptor, _Mapping]] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class PolicyPage(_message.Message):
+    __slots__ = ("policies", "has_more")
+    POLICIES_FIELD_NUMBER: _ClassVar[int]
+    HAS_MORE_FIELD_NUMBER: _ClassVar[int]
+    policies: _containers.RepeatedCompositeFieldContainer[PolicyDescriptor]
+    has_more: bool
+    def __init__(self, policies: _Optional[_Iterable[_Union[PolicyDescriptor, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
+
+class PolicyDescriptor(_message.Message):
+    __slots__ = ("name", "is_prefix", "settings")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    IS_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    SETTINGS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    is_prefix: bool
+    settings: PolicySettings
+    def __init__(self, name: _Optional[str] = ..., is_prefix: bool = ..., settings: _Optional[_Union[PolicySettings, _Mapping]] = ...) -> None: ...
+
+class GetUsage(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class UsageDescriptor(_message.Message):
+    __slots__ = ("stored_bytes", "commit_count", "read_count", "policy", "next_block_id")
+    STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    READ_COUNT_FIELD_NUMBER: _ClassVar[int]
+    POLICY_FIELD_NUMBER: _ClassVar[int]
+    NEXT_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
+    stored_bytes: int
+    commit_count: int
+    read_count: int
+    policy: PolicySettings
+    next_block_id: int
+    def __init__(self, stored_bytes: _Optional[int] = ..., commit_count: _Optional[int] = ..., read_count: _Optional[int] = ..., policy: _Optional[_Union[PolicySettings, _Mapping]] = ..., next_block_id: _Optional[int] = ...) -> None: ...
