@@ -1,6 +1,7 @@
 package io.varve.cli;
 
 import com.google.common.collect.Iterables;
+import io.varve.cli.admin.BackupCommand;
 import io.varve.cli.admin.FsckCommand;
 import io.varve.cli.admin.StatusCommand;
 import io.varve.cli.block.BlocksCommand;
@@ -91,6 +92,7 @@ public final class VarveCommand implements Invocation.Holder {
             ResolveCommand.class,
             RequestIdCommand.class,
             FsckCommand.class,
+            BackupCommand.class,
             StoreCommand.class,
             TokenCommand.class,
             NodeCommand.class);

@@ -1,26 +1,19 @@
 package io.varve.cli.admin;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.varve.cli.command.ClusterOptions;
-import io.varve.cli.command.Plugins;
 import io.varve.cli.command.Subcommand;
 import io.varve.cli.output.Fields;
-import io.varve.client.VarveClient;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.storage.ObjectStore;
-import io.varve.storage.ObjectStores;
 import java.io.IOException;
 import java.net.URI;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
         name = "fsck",
@@ -28,18 +21,11 @@ import picocli.CommandLine.Option;
                 "Checks every reference, checksum and typed table. Exits with 1 if data is missing, corrupt or invalid.")
 public final class FsckCommand extends Subcommand {
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Option(
-            names = "--store",
-            paramLabel = "URI",
-            description =
-                    "The object store, which is checked without any node. Default: the store that the cluster reports.")
-    private @Nullable URI storeUri;
+    private StoreOptions storeOptions = new StoreOptions();
 
     @Override
     protected void runCommand() throws IOException {
-        FsckReport report = checkStore(storeUri == null ? findStoreUri() : storeUri);
+        FsckReport report = checkStore(storeOptions.findStoreUri());
         printResult(new Fields()
                 .add("object_count", report.objectCount())
                 .add("object_bytes", report.objectBytes())
@@ -67,19 +53,10 @@ public final class FsckCommand extends Subcommand {
                 report.invalidDataCount());
     }
 
-    private URI findStoreUri() {
-        try (VarveClient client = cluster.openClient()) {
-            String uri = client.getClusterStatus().storeUri();
-            checkArgument(!uri.isEmpty(), "The cluster reports no store URI; pass --store");
-            Plugins.prepareStore(uri);
-            return URI.create(uri);
-        }
-    }
-
     private static FsckReport checkStore(URI uri) {
         try (SystemEnvironment environment = new SystemEnvironment(
                         "varve-fsck", 1, Runtime.getRuntime().availableProcessors());
-                ObjectStore store = ObjectStores.open(uri)) {
+                ObjectStore store = StoreOptions.openStore(uri)) {
             return Fsck.checkStore(store, environment, new TypedTableCheck()).join();
         } catch (CompletionException e) {
             throw new IllegalStateException(

@@ -67,9 +67,14 @@ public final class BlockRegistry {
                 Keys.encode("log0"));
         List<BlockObject> segments = new ArrayList<>();
         while (segments.size() < maxCount && cursor.next()) {
-            segments.add(new BlockObject(Keys.decodeName(cursor.getKey(), 0), OBJECTS.parseValue(cursor.getValue())));
+            segments.add(decodeObject(cursor.getKey(), cursor.getValue()));
         }
         return segments;
+    }
+
+    /** Decodes an entry of {@link Family#OBJECTS}. */
+    public static BlockObject decodeObject(byte[] key, ByteString value) {
+        return new BlockObject(Keys.decodeName(key, 0), OBJECTS.parseValue(value));
     }
 
     /** Returns the number of referenced blocks in a value of {@link Family#OBJECTS}. */

@@ -145,18 +145,23 @@ public final class Packer {
     }
 
     private CompletableFuture<Void> rebuildPack(String name, List<LogSection> sections) {
+        return readPackBody(store, inheritedRoot, sections)
+                .thenCompose(body -> writePack(name, encodePack(name, List.of(body))));
+    }
+
+    /** Reads the blocks of a pack from the segments of its {@code sections}, which follow the checkpoint of {@code root}. */
+    public static CompletableFuture<ByteString> readPackBody(StoreClient store, Root root, List<LogSection> sections) {
         Map<Integer, ByteString> partsByOffset = new TreeMap<>();
         return Futures.runConcurrently(
                         sections,
                         PARALLEL_READ_COUNT,
-                        section -> readBlocks(section)
+                        section -> readBlocks(store, root.getSegmentKey(section), section)
                                 .thenAccept(part -> partsByOffset.put(section.getPackOffset(), part)),
                         store.getEventLoop())
-                .thenCompose(ignored -> writePack(name, encodePack(name, List.copyOf(partsByOffset.values()))));
+                .thenApply(ignored -> ByteString.copyFrom(partsByOffset.values()));
     }
 
-    private CompletableFuture<ByteString> readBlocks(LogSection section) {
-        String key = inheritedRoot.getSegmentKey(section);
+    private static CompletableFuture<ByteString> readBlocks(StoreClient store, String key, LogSection section) {
         BlockObject blocks = new BlockObject(
                 key,
                 ObjectEntry.newBuilder()

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 public record ClusterIdentity(ObjectFormat format, int shardCount) {
     public static final int MAX_SHARD_COUNT = 4096;
 
-    private static final String KEY = "cluster";
+    public static final String KEY = "cluster";
 
     /** Reads the identity. The result is empty if the store is not initialized. */
     public static CompletableFuture<Optional<ClusterIdentity>> read(ObjectStore store, Environment environment) {

@@ -7,6 +7,7 @@ import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Query;
+import io.varve.engine.state.RestoreTimes;
 import io.varve.engine.state.ResultRecords;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
@@ -102,7 +103,7 @@ public final class Outcomes {
         // A key is kept forever, so it settles a request whose id is below the horizon.
         if (id == null
                 || id.toString().equalsIgnoreCase(transaction.getId())
-                || !(key.isEmpty() || RequestLedger.isCovered(view, id))) {
+                || isSettledByKey(view, database, key, id)) {
             return new Records(key, IdempotencyKeys.getEntry(view, database, key), null, null, transaction);
         }
         LedgerEntry entry = RequestLedger.getEntry(view, database, id);
@@ -119,6 +120,14 @@ public final class Outcomes {
                 key, IdempotencyKeys.getEntry(view, database, key), entry, entry == null ? id : null, transaction);
     }
 
+    /** A restored backup lacks the keys that were committed after it, so only a receipt settles an earlier request (R17). */
+    private static boolean isSettledByKey(IndexView view, String database, String key, RequestId id) {
+        return !key.isEmpty()
+                && (RestoreTimes.precedesRestore(view, database, id)
+                        ? IdempotencyKeys.getEntry(view, database, key).hasReceipt()
+                        : !RequestLedger.isCovered(view, id));
+    }
+
     /** Returns the transaction that {@code transactionId} or else the request id names, or the default instance. */
     private TransactionDescriptor findTransaction(IndexView view, Request request, String transactionId) {
         String id = transactionId.isEmpty() ? request.getRequestId() : transactionId;
@@ -128,6 +137,7 @@ public final class Outcomes {
                 && !transactionId.isEmpty()
                 && request.getIdempotencyKey().isEmpty()) {
             RequestLedger.requireCovered(view, RequestId.parse(transactionId));
+            RequestLedger.requireAfterRestore(view, request.getDatabase(), RequestId.parse(transactionId));
         }
         return transaction == null ? TransactionDescriptor.getDefaultInstance() : transaction;
     }

@@ -8,6 +8,7 @@ import io.varve.engine.index.WriteBatch;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
+import io.varve.engine.state.RestoreTimes;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.RequestId;
@@ -47,6 +48,16 @@ public final class RequestLedger {
         return id.getIssueTimeMillis() >= ShardCounter.LEDGER_HORIZON.get(view);
     }
 
+    /** Fails with {@code LEDGER_EXPIRED} if {@code id}, which has no record, may have run after a restored backup (R17). */
+    public static void requireAfterRestore(IndexView view, String database, RequestId id) {
+        if (RestoreTimes.precedesRestore(view, database, id)) {
+            throw new FailureException(
+                    FailureCode.LEDGER_EXPIRED,
+                    "Request " + id + " was issued before database '" + database
+                            + "' was restored from a backup that does not hold its outcome");
+        }
+    }
+
     /** Fails with {@code LEDGER_EXPIRED} if {@code id} is below the horizon (R8). */
     static void requireCovered(IndexView view, RequestId id) {
         if (!isCovered(view, id)) {
@@ -61,7 +72,11 @@ public final class RequestLedger {
     /** Returns the entry of {@code id}, or null if it provably never ran. Fails below the horizon. */
     static @Nullable LedgerEntry getEntry(IndexView view, String database, RequestId id) {
         requireCovered(view, id);
-        return LEDGER.get(view, encodeKey(database, id));
+        LedgerEntry entry = LEDGER.get(view, encodeKey(database, id));
+        if (entry == null) {
+            requireAfterRestore(view, database, id);
+        }
+        return entry;
     }
 
     static void putEntry(WriteBatch batch, String database, RequestId id, LedgerEntry entry) {

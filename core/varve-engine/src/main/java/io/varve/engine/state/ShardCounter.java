@@ -19,6 +19,8 @@ public enum ShardCounter {
     UPLOAD_ROTATION_TIME(5),
     /** The log position from which every release is followed by an erasure. Zero until the earlier ones are queued. */
     ERASURE_START_POSITION(6),
+    /** The highest value in {@link RestoreTimes}, so that a later request needs one lookup. */
+    RESTORE_HORIZON(7),
     /** The checkpoint of the last pass that repacked all earlier segments. */
     REPACKED_POSITION(16);
 

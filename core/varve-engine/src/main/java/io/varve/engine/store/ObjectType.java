@@ -10,6 +10,8 @@ public enum ObjectType {
     SEAL(5),
     INDEX(6),
     DATA(7),
+    /** The metadata of a backup. */
+    BACKUP(20),
 
     /** Read only: a segment of format version 1 whose next slot has several keys. */
     MULTI_KEY_SEGMENT(8),

@@ -56,6 +56,7 @@ final class TransactionState {
         if (transaction != null) {
             return transaction;
         }
+        RequestLedger.requireAfterRestore(view, key.database(), RequestId.parse(key.id()));
         throw RequestLedger.isCovered(view, RequestId.parse(key.id()))
                 ? new FailureException(
                         FailureCode.TRANSACTION_NOT_FOUND,

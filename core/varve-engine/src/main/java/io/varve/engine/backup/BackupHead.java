@@ -1,0 +1,84 @@
+package io.varve.engine.backup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.varve.engine.format.BackupFooter;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Environment;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectStore;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One version of the object that names the complete backup of a store. {@code format} has the source's cluster id. */
+record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
+    private static final String KEY = "backup";
+
+    static CompletableFuture<Optional<BackupHead>> readHead(ObjectStore store, Environment environment, String key) {
+        StoreClient client = new StoreClient(store, new ObjectFormat(0), environment);
+        return client.readObject(key, ByteRange.all(), Priority.BACKGROUND, object -> {
+                    ObjectFormat format = ObjectFormat.detectFormat(key, object);
+                    return new BackupHead(
+                            format,
+                            format.decodeFooter(key, object).parse(ObjectType.BACKUP, BackupFooter.parser()),
+                            object.token());
+                })
+                .whenComplete((head, error) -> client.close());
+    }
+
+    static CompletableFuture<BackupHead> readPublished(ObjectStore store, Environment environment) {
+        return readHead(store, environment, KEY).thenApply(head -> {
+            checkState(head.isPresent(), "The store holds no backup: the object '%s' does not exist", KEY);
+            checkState(
+                    head.get().footer.getPublishedRun() > 0,
+                    "The store holds no complete backup: its first run has not finished");
+            return head.get();
+        });
+    }
+
+    /** Takes the next run number, after which no earlier run can publish. {@code database} is empty for the cluster. */
+    static CompletableFuture<BackupHead> beginRun(Transfer transfer, String database) {
+        StoreClient store = transfer.destination();
+        return readHead(store.getStore(), store.getEnvironment(), KEY).thenCompose(previous -> {
+            BackupFooter.Builder next = previous.map(head -> head.footer.toBuilder())
+                    .orElseGet(() -> BackupFooter.newBuilder().setDatabase(database));
+            next.setStartedRun(next.getStartedRun() + 1)
+                    .setNonce(store.getEnvironment().getRandom().nextLong());
+            if (previous.isEmpty()) {
+                return transfer.requireEmptyDestination()
+                        .thenCompose(ignored -> writeHead(transfer, null, next.build()));
+            }
+            checkState(
+                    previous.get().format.equals(store.getFormat()),
+                    "The destination holds a backup of another cluster; use another URI");
+            checkState(
+                    next.getDatabase().equals(database),
+                    "The destination holds a backup of %s; use another URI",
+                    next.getDatabase().isEmpty() ? "the whole cluster" : "database '" + next.getDatabase() + "'");
+            return writeHead(transfer, previous.get().token, next.build());
+        });
+    }
+
+    /** Atomically replaces the previous backup with this run's. */
+    CompletableFuture<BackupFooter> publishRun(Transfer transfer, BackupFooter.Builder next) {
+        return writeHead(
+                        transfer,
+                        token,
+                        next.setPublishedRun(footer.getStartedRun()).build())
+                .thenApply(BackupHead::footer);
+    }
+
+    private static CompletableFuture<BackupHead> writeHead(
+            Transfer transfer, @Nullable String token, BackupFooter footer) {
+        return transfer.tryWriteObject(KEY, token, ObjectContent.fromMessage(footer))
+                .thenApply(newToken -> new BackupHead(
+                        transfer.destination().getFormat(),
+                        footer,
+                        newToken.orElseThrow(() -> new IllegalStateException(
+                                "Another backup to the same destination has superseded this one"))));
+    }
+}

@@ -1,0 +1,169 @@
+package io.varve.engine.backup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.BackupFooter;
+import io.varve.engine.format.ClusterFooter;
+import io.varve.engine.format.IndexManifest;
+import io.varve.engine.format.LogExtent;
+import io.varve.engine.format.StreamFooter;
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.index.Index;
+import io.varve.engine.index.IndexOptions;
+import io.varve.engine.index.IndexWriter;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.EpochId;
+import io.varve.engine.log.Root;
+import io.varve.engine.log.ShardLayout;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.state.RestoreTimes;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamLayout;
+import io.varve.protocol.runtime.Environment;
+import io.varve.storage.ObjectStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Turns an empty store into a new cluster with the state of a backup. No node starts before its last write, the identity. */
+public final class ClusterRestore {
+    /** Names the backup and holds the new cluster id, so that an interrupted restore can continue. */
+    private static final String MARKER_KEY = "restore";
+    /** The empty stream that the restored roots name. The first takeover seals it. */
+    private static final long STREAM_ID = 1;
+
+    private static final long EPOCH_NUMBER = 1;
+    /** Exceeds the decisions that the source made after the backup, so that a new fence supersedes their runs too (R10). */
+    private static final long SKIPPED_POSITION_COUNT = 1L << 40;
+
+    private ClusterRestore() {}
+
+    public static CompletableFuture<BackupReport> restoreCluster(
+            ObjectStore backupStore, ObjectStore destination, Environment environment, BackupProgress progress) {
+        return BackupHead.readPublished(backupStore, environment)
+                .thenCompose(head -> ClusterIdentity.read(destination, environment)
+                        .thenCompose(identity -> {
+                            checkState(
+                                    head.footer().getDatabase().isEmpty(),
+                                    "The backup holds only database '%s', and not a cluster",
+                                    head.footer().getDatabase());
+                            checkState(
+                                    identity.isEmpty(),
+                                    "The destination store already holds a cluster; a restore needs an empty store");
+                            return BackupHead.readHead(destination, environment, MARKER_KEY);
+                        })
+                        .thenCompose(marker -> {
+                            BackupFooter backup = head.footer().toBuilder()
+                                    .clearStartedRun()
+                                    .setNonce(head.format().clusterId())
+                                    .build();
+                            checkState(
+                                    marker.isEmpty() || marker.get().footer().equals(backup),
+                                    "The destination holds an unfinished restore of another backup; a restore needs an empty store");
+                            ObjectFormat format = marker.map(BackupHead::format)
+                                    .orElseGet(() -> new ObjectFormat(
+                                            environment.getRandom().nextLong()));
+                            return Transfer.runTransfer(
+                                            new StoreClient(backupStore, head.format(), environment),
+                                            new StoreClient(destination, format, environment),
+                                            progress,
+                                            transfer -> (marker.isPresent()
+                                                            ? CompletableFuture.<Void>completedFuture(null)
+                                                            : transfer.requireEmptyDestination())
+                                                    .thenCompose(ignored -> writeCluster(transfer, backup)))
+                                    .thenApply(ignored -> progress.toReport(backup));
+                        }));
+    }
+
+    /** The roots follow all copies, so that their restore time is close to the end of the restore. */
+    private static CompletableFuture<Void> writeCluster(Transfer transfer, BackupFooter backup) {
+        return transfer.writeObject(MARKER_KEY, ObjectContent.fromMessage(backup))
+                .thenCompose(ignored -> transfer.writeObject(
+                        StreamLayout.getRecordKey(STREAM_ID),
+                        new ObjectContent(
+                                ObjectType.STREAM,
+                                ByteString.EMPTY,
+                                StreamFooter.getDefaultInstance().toByteString())))
+                .thenCompose(ignored -> forEachImage(transfer, backup, ClusterRestore::copyShard))
+                .thenCompose(ignored -> forEachImage(transfer, backup, ClusterRestore::writeCheckpoint))
+                .thenCompose(ignored -> transfer.writeObject(
+                        ClusterIdentity.KEY,
+                        new ObjectContent(
+                                ObjectType.CLUSTER,
+                                ByteString.EMPTY,
+                                ClusterFooter.newBuilder()
+                                        .setShardCount(backup.getShardCount())
+                                        .build()
+                                        .toByteString())))
+                .thenCompose(ignored -> transfer.deleteObjects(List.of(MARKER_KEY)));
+    }
+
+    private static CompletableFuture<Void> forEachImage(
+            Transfer transfer, BackupFooter backup, BiFunction<Transfer, ShardImage, CompletableFuture<Void>> action) {
+        return transfer.forEachShard(
+                backup.getShardCount(),
+                (child, shard) -> ShardImage.readBackup(child.source(), child.cache(), shard, backup.getPublishedRun())
+                        .thenCompose(image -> action.apply(child, image)));
+    }
+
+    private static CompletableFuture<Void> copyShard(Transfer transfer, ShardImage image) {
+        return transfer.listDestination(image.getKey("")).thenCompose(storedKeys -> {
+            ShardCopier copier = new ShardCopier(transfer, image, storedKeys);
+            return copier.copyIndexFiles().thenCompose(ignored -> copier.copyRegisteredObjects(image.index, ""));
+        });
+    }
+
+    private static CompletableFuture<Void> writeCheckpoint(Transfer transfer, ShardImage image) {
+        StoreClient store = transfer.destination();
+        Index index = new ShardImage(store, transfer.cache(), image.shard, image.snapshot).index;
+        EpochId epoch =
+                new EpochId(EPOCH_NUMBER, store.getEnvironment().getRandom().nextLong());
+        IndexWriter writer = new IndexWriter(index, ShardLayout.getIndexDirectory(epoch), IndexOptions.DEFAULT);
+        return index.read(view -> {
+                    WriteBatch batch = new WriteBatch();
+                    RestoreTimes.recordRestore(
+                            view,
+                            batch,
+                            RestoreTimes.ALL_DATABASES,
+                            store.getEnvironment().currentTimeMillis());
+                    return batch;
+                })
+                .thenCompose(batch -> {
+                    index.applyBatch(batch);
+                    writer.freezeMemoryTable();
+                    return writer.flushFrozenTable();
+                })
+                .whenComplete((ignored, error) -> writer.close())
+                .thenCompose(ignored -> writeRoot(
+                        new ShardLog(store, image.shard),
+                        epoch,
+                        image.snapshot.getLogPosition() + SKIPPED_POSITION_COUNT,
+                        index.getManifest()));
+    }
+
+    private static CompletableFuture<Void> writeRoot(
+            ShardLog log, EpochId epoch, long position, IndexManifest manifest) {
+        LogExtent extent = LogExtent.newBuilder()
+                .setEpoch(epoch.number())
+                .setStreamId(STREAM_ID)
+                .setFirstPosition(position)
+                .build();
+        return log.createRoot()
+                .thenCompose(ignored -> log.readRoot())
+                .thenCompose(root -> {
+                    checkState(
+                            root.epoch().number() <= EPOCH_NUMBER,
+                            "Shard %s of the destination already has a leader",
+                            log.shard());
+                    return log.swapRoot(
+                            new Root(epoch, "", "", null, List.of(extent), manifest, root.revision() + 1, root.token()),
+                            Priority.BACKGROUND);
+                })
+                .thenAccept(root -> checkState(
+                        root.isPresent(), "Another process is writing shard %s of the destination", log.shard()));
+    }
+}

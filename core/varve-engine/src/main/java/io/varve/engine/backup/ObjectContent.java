@@ -1,0 +1,59 @@
+package io.varve.engine.backup;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.varve.engine.block.BlockObject;
+import io.varve.engine.log.SlotCopies;
+import io.varve.engine.store.Footer;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.storage.ByteRange;
+import io.varve.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/** An object without its trailer, which depends on the key and the cluster id. */
+record ObjectContent(ObjectType type, ByteString body, ByteString footer) {
+    static ObjectContent fromMessage(MessageLite message) {
+        return new ObjectContent(ObjectType.BACKUP, ByteString.EMPTY, message.toByteString());
+    }
+
+    static ObjectContent fromBlocks(ByteString body) {
+        return new ObjectContent(ObjectType.DATA, body, ByteString.EMPTY);
+    }
+
+    /** Reads {@code key}, and verifies its footer. */
+    static CompletableFuture<ObjectContent> readObject(StoreClient store, String key) {
+        return store.readObject(
+                        key, ByteRange.all(), Priority.BACKGROUND, object -> decodeObject(store, key, object.bytes()))
+                .thenApply(content -> content.orElseThrow(() -> new MissingObjectException(key)));
+    }
+
+    /** Like {@link #readObject}, for an object with blocks. A segment of format version 1 may be in any key of its slot. */
+    static CompletableFuture<ObjectContent> readAnyCopy(StoreClient store, String key) {
+        return SlotCopies.readRange(
+                store,
+                key,
+                ByteRange.all(),
+                Priority.BACKGROUND,
+                (copyKey, bytes) -> decodeObject(store, copyKey, bytes));
+    }
+
+    private static ObjectContent decodeObject(StoreClient store, String key, ByteBuffer bytes) {
+        Footer footer = store.getFormat().decodeFooter(key, new StoredObject(bytes, "", bytes.remaining()));
+        return new ObjectContent(
+                footer.type(),
+                UnsafeByteOperations.unsafeWrap(bytes).substring(0, (int) footer.bodySize()),
+                footer.bytes());
+    }
+
+    /** Verifies the blocks of {@code object}, and drops those that its pack received after the snapshot. */
+    ObjectContent retainBlocks(String key, BlockObject object) {
+        ByteString blocks = body.substring(0, Math.min(body.size(), object.computeBodySize()));
+        object.extractBlocks(key, blocks);
+        return new ObjectContent(type, blocks, footer);
+    }
+}

@@ -1,0 +1,116 @@
+package io.varve.engine.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.varve.engine.block.BlockObject;
+import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.Index;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.IndexWriter;
+import io.varve.engine.reclaim.LogRetention;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Copies the immutable objects of a shard that the destination lacks. Confined to the transfer's event loop. */
+final class ShardCopier {
+    private static final int PARALLEL_INDEX_FILE_COUNT = 4;
+    private static final int PARALLEL_OBJECT_COUNT = 32;
+    private static final int MAX_BATCH_OBJECT_COUNT = 1024;
+    /** Bounds the memory of the copies in progress. */
+    private static final long MAX_BATCH_BYTES = 32 << 20;
+
+    private final Transfer transfer;
+    private final ShardImage image;
+    private final Set<String> storedKeys;
+    private final Set<String> neededKeys = new HashSet<>();
+    private byte[] nextKey = Keys.encode("");
+
+    /** {@code storedKeys} holds the shard's keys in the destination, and receives those of the copies. */
+    ShardCopier(Transfer transfer, ShardImage image, Set<String> storedKeys) {
+        this.transfer = transfer;
+        this.image = image;
+        this.storedKeys = storedKeys;
+    }
+
+    Set<String> getNeededKeys() {
+        return neededKeys;
+    }
+
+    CompletableFuture<Void> copyIndexFiles() {
+        return copyNames(List.copyOf(IndexWriter.getFiles(image.snapshot.getManifest())));
+    }
+
+    /** Copies the seals and the block objects that {@code index} registers, except {@code excludedName}. */
+    CompletableFuture<Void> copyRegisteredObjects(Index index, String excludedName) {
+        EventLoop eventLoop = image.store.getEventLoop();
+        return index.read(ShardCopier::listSeals)
+                .thenCompose(this::copyNames)
+                .thenCompose(ignored -> Futures.repeatWhile(
+                        () -> index.read(this::listNextObjects).thenCompose(objects -> {
+                            if (objects.isEmpty()) {
+                                return completedFuture(false);
+                            }
+                            nextKey = Keys.getPrefixEnd(
+                                    Keys.encode(objects.get(objects.size() - 1).name()));
+                            objects.removeIf(object -> object.name().equals(excludedName));
+                            return Futures.runConcurrently(
+                                            objects,
+                                            PARALLEL_OBJECT_COUNT,
+                                            object -> copyObject(
+                                                    image.getKey(object.name()), () -> image.readObject(object)),
+                                            eventLoop)
+                                    .thenApply(copied -> true);
+                        }),
+                        eventLoop));
+    }
+
+    private CompletableFuture<Void> copyNames(List<String> names) {
+        return Futures.runConcurrently(
+                Lists.transform(names, image::getKey),
+                PARALLEL_INDEX_FILE_COUNT,
+                key -> copyObject(key, () -> ObjectContent.readObject(image.store, key)),
+                image.store.getEventLoop());
+    }
+
+    private CompletableFuture<Void> copyObject(String key, Supplier<CompletableFuture<ObjectContent>> reader) {
+        neededKeys.add(key);
+        if (storedKeys.contains(key)) {
+            transfer.progress().recordReuse();
+            return completedFuture(null);
+        }
+        return reader.get()
+                .thenCompose(content -> transfer.writeObject(key, content))
+                .thenRun(() -> storedKeys.add(key));
+    }
+
+    private List<BlockObject> listNextObjects(IndexView view) {
+        Cursor cursor = view.scan(Family.OBJECTS, nextKey, Keys.getNamesEnd());
+        List<BlockObject> objects = new ArrayList<>();
+        long byteCount = 0;
+        while (objects.size() < MAX_BATCH_OBJECT_COUNT && byteCount < MAX_BATCH_BYTES && cursor.next()) {
+            BlockObject object = BlockRegistry.decodeObject(cursor.getKey(), cursor.getValue());
+            objects.add(object);
+            byteCount += object.computeBodySize();
+        }
+        return objects;
+    }
+
+    private static List<String> listSeals(IndexView view) {
+        Cursor cursor = view.scan(Family.SEALS, Keys.encode(""), Keys.getNamesEnd());
+        List<String> names = new ArrayList<>();
+        while (cursor.next()) {
+            names.addAll(LogRetention.getSealNames(cursor.getKey(), cursor.getValue()));
+        }
+        return names;
+    }
+}

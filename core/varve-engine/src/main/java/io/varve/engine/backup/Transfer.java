@@ -1,0 +1,108 @@
+package io.varve.engine.backup;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ListPage;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A source and a destination store, whose clients share one event loop. */
+record Transfer(StoreClient source, StoreClient destination, IndexCache cache, BackupProgress progress) {
+    static final long INDEX_CACHE_BYTES = 64 << 20;
+    private static final int PARALLEL_SHARD_COUNT = 4;
+    private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Runs {@code action} on the event loop of {@code source}, and then closes both clients. */
+    static <T> CompletableFuture<T> runTransfer(
+            StoreClient source,
+            StoreClient destination,
+            BackupProgress progress,
+            Function<Transfer, CompletableFuture<T>> action) {
+        Transfer transfer = new Transfer(
+                source,
+                destination.newChild(source.getEventLoop()),
+                new IndexCache(INDEX_CACHE_BYTES, source.getEnvironment()),
+                progress);
+        return completedFuture(transfer)
+                .thenComposeAsync(action, source.getEventLoop())
+                .whenComplete((result, error) -> {
+                    source.close();
+                    destination.close();
+                });
+    }
+
+    /** Runs {@code action} for each shard, with a transfer on an event loop of its own. */
+    CompletableFuture<Void> forEachShard(
+            int shardCount, BiFunction<Transfer, Integer, CompletableFuture<Void>> action) {
+        return Futures.runConcurrently(
+                IntStream.range(0, shardCount).boxed().toList(),
+                PARALLEL_SHARD_COUNT,
+                shard -> {
+                    EventLoop eventLoop = source.getEnvironment().newEventLoop();
+                    return completedFuture(new Transfer(
+                                    source.newChild(eventLoop), destination.newChild(eventLoop), cache, progress))
+                            .thenComposeAsync(child -> action.apply(child, shard), eventLoop);
+                },
+                source.getEventLoop());
+    }
+
+    CompletableFuture<Void> writeObject(String key, ObjectContent content) {
+        return tryWriteObject(key, null, content).thenAccept(token -> {
+            checkState(token.isPresent(), "The destination already has an object '%s' with other content", key);
+            progress.recordCopy((long) content.body().size() + content.footer().size() + ObjectFormat.TRAILER_BYTES);
+        });
+    }
+
+    /** Creates {@code key}, or replaces its version {@code token}. The result is empty if that condition fails. */
+    CompletableFuture<Optional<String>> tryWriteObject(String key, @Nullable String token, ObjectContent content) {
+        ByteBuffer bytes =
+                destination.getFormat().encodeObject(key, content.type(), List.of(content.body()), content.footer());
+        CompletableFuture<Optional<String>> write = token == null
+                ? destination.createObject(key, bytes, Priority.BACKGROUND)
+                : destination.swapObject(key, token, bytes, Priority.BACKGROUND);
+        destination.limitWriteDuration(write, key, WRITE_TIMEOUT);
+        return write;
+    }
+
+    CompletableFuture<Set<String>> listDestination(String prefix) {
+        Set<String> keys = new HashSet<>();
+        return destination
+                .listPages(prefix, page -> {
+                    page.entries().forEach(entry -> keys.add(entry.key()));
+                    return completedFuture(null);
+                })
+                .thenApply(ignored -> keys);
+    }
+
+    CompletableFuture<Void> deleteObjects(List<String> keys) {
+        return destination.deleteObjects(keys);
+    }
+
+    CompletableFuture<Void> requireEmptyDestination() {
+        return destination.listPages("", page -> {
+            for (ListPage.Entry entry : page.entries()) {
+                checkState(
+                        entry.key().equals("partitioned") || entry.key().startsWith("probe/"),
+                        "The destination store must be empty, but has the object '%s'",
+                        entry.key());
+            }
+            return completedFuture(null);
+        });
+    }
+}

@@ -1,0 +1,302 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.BackupProgress;
+import io.varve.engine.backup.BackupReport;
+import io.varve.engine.backup.ClusterRestore;
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.protocol.v1.AbortTransaction;
+import io.varve.protocol.v1.BeginTransaction;
+import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetOutcome;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.TransactionHandle;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
+import io.varve.testkit.StoreConnection;
+import io.varve.testkit.Testbed;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterBackupTest {
+    static final EngineOptions OPTIONS = EngineOptions.DEFAULT
+            .withCheckpointInterval(Duration.ofMillis(200))
+            .withSweepInterval(Duration.ofMillis(500));
+
+    private final ShardFixture source = new ShardFixture(1, OPTIONS);
+    private final TestNode leader = source.startLeaderWithDatabase();
+    private final Testbed backupTestbed = newTestbed(source);
+
+    @Test
+    void copiesOnlyNewObjects() {
+        leader.execute(leader.uploadBlocks(source.newCommit("uploaded")));
+        leader.execute(source.newCommit("settled").setIdempotencyKey("job"));
+        source.environment.runFor(Duration.ofMinutes(1));
+        createBackup();
+        assertThat(createBackup().copiedObjectCount()).as("only the snapshot").isEqualTo(1);
+        leader.execute(source.newCommit("unsettled"));
+        createBackup();
+        leader.execute(source.newCommit("same pack"));
+        source.environment.runFor(Duration.ofMinutes(1));
+        assertThat(createBackup().reusedObjectCount()).isGreaterThanOrEqualTo(2);
+        leader.execute(source.newCommit("last"));
+        createBackup();
+
+        ShardFixture restored = restoreCluster(source, backupTestbed);
+        TestNode node = restored.startLeader();
+        assertThat(node.execute(restored.newCommit("settled").setIdempotencyKey("job"))
+                        .getReplayed())
+                .isTrue();
+        node.execute(restored.newCommit("new"));
+        restored.environment.runFor(Duration.ofMinutes(1));
+        assertThat(node.readTable(1)).containsExactly("uploaded");
+        assertThat(node.readTable(6)).containsExactly("uploaded", "settled", "unsettled", "same pack", "last", "new");
+        assertHealthy(restored);
+    }
+
+    @Test
+    void reportsUnknownRequestsAsUncertain() {
+        Request.Builder known = source.newCommit("before");
+        leader.execute(known);
+        Request.Builder begin = source.newRequest().setBeginTransaction(BeginTransaction.getDefaultInstance());
+        leader.execute(begin);
+        createBackup();
+        Request.Builder lost = source.newCommit("after").setIdempotencyKey("job");
+        leader.execute(lost);
+
+        ShardFixture restored = restoreCluster(source, backupTestbed);
+        TestNode node = restored.startLeader();
+        assertThat(node.execute(known).getReplayed()).isTrue();
+        for (Request.Builder request : List.of(
+                lost,
+                lost.clone().setResolve(Resolve.getDefaultInstance()),
+                lost.clone().clearIdempotencyKey().setGetOutcome(GetOutcome.getDefaultInstance()),
+                begin.clone().setResolve(Resolve.getDefaultInstance()),
+                restored.newRequest()
+                        .setAbortTransaction(AbortTransaction.newBuilder()
+                                .setTransaction(TransactionHandle.newBuilder().setId(begin.getRequestId()))))) {
+            assertThat(node.execute(request).getFailure().getCode())
+                    .as("%s", request)
+                    .isEqualTo(FailureCode.LEDGER_EXPIRED);
+        }
+        assertThat(node.execute(restored.newCommit("after").setIdempotencyKey("job"))
+                        .getReceipt()
+                        .getVersion())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void keepsThePreviousBackupWhenKilledAfterEachRequest() {
+        createBackup();
+        long publishedVersion = 0;
+        boolean isDone = false;
+        for (int requestCount = 1; !isDone; requestCount++) {
+            long version = replaceTable(source, leader);
+            source.environment.runFor(Duration.ofSeconds(2));
+            StoreConnection killed = backupTestbed.connectStore("killed");
+            isDone = killAfterRequests(source, killed, requestCount, startBackup(source, killed));
+
+            ShardFixture restored = restoreCluster(source, backupTestbed);
+            assertThat(restored.startNode().readLatestVersion()).isIn(publishedVersion, version);
+            assertHealthy(restored);
+            createBackup();
+            publishedVersion = version;
+        }
+        assertThat(backupTestbed
+                        .store()
+                        .getObjects()
+                        .list("shards/0/data/", null)
+                        .join()
+                        .entries())
+                .hasSize(1);
+    }
+
+    @Test
+    void resumesARestoreThatIsKilledAfterEachRequest() {
+        replaceTable(source, leader);
+        leader.execute(source.newCommit("inline"));
+        createBackup();
+        boolean isDone = false;
+        for (int requestCount = 1; !isDone; requestCount++) {
+            Testbed destination = newTestbed(source);
+            StoreConnection killed = destination.connectStore("killed");
+            killAfterRequests(source, killed, requestCount, startRestore(source, backupTestbed, killed));
+            isDone = source.environment
+                    .await(ClusterIdentity.read(destination.connectStore("node"), source.environment))
+                    .isPresent();
+            if (!isDone) {
+                source.environment.await(startRestore(source, backupTestbed, destination.connectStore("restore")));
+            }
+            ShardFixture restored = openCopy(source, destination);
+            assertThat(restored.startLeader().readTable(2)).containsExactly("replacement", "inline");
+            assertHealthy(restored);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get .*/index/.*", "get .*/data/.*", "get .*/pack/.*", "get log/.*"})
+    void continuesWhenTheLeaderReclaimsItsSnapshot(String heldRequests) {
+        replaceTable(source, leader);
+        source.environment.runFor(Duration.ofMinutes(1));
+        leader.execute(source.newCommit("inline"));
+        StoreConnection connection = source.connectStore();
+        connection.holdRequests(heldRequests);
+        CompletableFuture<BackupReport> backup = Backup.createBackup(
+                connection, backupTestbed.connectStore("backup"), source.environment, newProgress());
+        source.environment.runFor(Duration.ofSeconds(2));
+        long version = replaceTable(source, leader);
+        source.environment.runFor(Duration.ofMinutes(1));
+        assertThat(backup).isNotDone();
+        connection.releaseRequests();
+        source.environment.await(backup);
+
+        ShardFixture restored = restoreCluster(source, backupTestbed);
+        assertThat(restored.startNode().readTable(version)).containsExactly("replacement");
+        assertHealthy(restored);
+    }
+
+    @Test
+    void refusesToPublishASupersededRun() {
+        StoreConnection paused = backupTestbed.connectStore("paused");
+        paused.holdRequests("put .*/snapshot/.*");
+        CompletableFuture<BackupReport> superseded = startBackup(source, paused);
+        source.environment.runFor(Duration.ofSeconds(2));
+        long version = replaceTable(source, leader);
+        createBackup();
+        paused.releaseRequests();
+        assertThatThrownBy(() -> source.environment.await(superseded)).hasMessageContaining("superseded");
+        assertThat(restoreCluster(source, backupTestbed).startNode().readLatestVersion())
+                .isEqualTo(version);
+    }
+
+    @Test
+    void refusesDamagedObjectsAndUsedStores() {
+        replaceTable(source, leader);
+        String key = leader.locateFirstBlock();
+        byte[] bytes = source.readObject(key);
+        byte[] corruptBytes = bytes.clone();
+        corruptBytes[0] ^= 1;
+        source.replaceObject(key, corruptBytes);
+        assertThatThrownBy(this::createBackup).hasMessageContaining(key);
+        source.store.delete(List.of(key)).join();
+        assertThatThrownBy(this::createBackup).hasMessageContaining(key);
+        assertThatThrownBy(() -> restoreCluster(source, backupTestbed)).hasMessageContaining("no complete backup");
+
+        source.replaceObject(key, bytes);
+        createBackup();
+        assertThatThrownBy(() -> source.environment.await(startBackup(source, source.store)))
+                .hasMessageContaining("must be empty");
+        assertThatThrownBy(() -> source.environment.await(startRestore(source, backupTestbed, source.store)))
+                .hasMessageContaining("already holds a cluster");
+    }
+
+    @Test
+    void restoresTheSegmentsOfFormatVersion1() throws IOException {
+        ShardFixture migrated =
+                new ShardFixture(2, EngineOptions.DEFAULT, ShardFixture.readArchive("crashed-0.1.0.zip"));
+        TestNode node = migrated.startLeader();
+        while (migrated.readRoot().legacyCheckpoint() != null) {
+            migrated.environment.runFor(Duration.ofSeconds(1));
+        }
+        Testbed testbed = newTestbed(migrated);
+        migrated.environment.await(startBackup(migrated, testbed.connectStore("backup")));
+        ShardFixture restored = restoreCluster(migrated, testbed);
+        assertThat(restored.startLeader().readTable(42)).hasSize(42).isEqualTo(node.readTable(42));
+        assertHealthy(restored);
+    }
+
+    private BackupReport createBackup() {
+        return source.environment.await(startBackup(source, backupTestbed.connectStore("backup")));
+    }
+
+    private static CompletableFuture<BackupReport> startBackup(ShardFixture fixture, ObjectStore destination) {
+        return Backup.createBackup(fixture.connectStore(), destination, fixture.environment, newProgress());
+    }
+
+    private static CompletableFuture<BackupReport> startRestore(
+            ShardFixture fixture, Testbed backup, ObjectStore destination) {
+        return ClusterRestore.restoreCluster(
+                backup.connectStore("restore"), destination, fixture.environment, newProgress());
+    }
+
+    private static ShardFixture restoreCluster(ShardFixture fixture, Testbed backup) {
+        Testbed destination = newTestbed(fixture);
+        fixture.environment.await(startRestore(fixture, backup, destination.connectStore("restore")));
+        return openCopy(fixture, destination);
+    }
+
+    /** Returns a fixture with the objects of {@code testbed}, whose clock is just ahead of that of {@code fixture}. */
+    private static ShardFixture openCopy(ShardFixture fixture, Testbed testbed) {
+        ShardFixture copy = new ShardFixture(3, OPTIONS, readObjects(testbed));
+        copy.environment.runFor(
+                Duration.ofMillis(fixture.environment.currentTimeMillis() + 1 - copy.environment.currentTimeMillis()));
+        return copy;
+    }
+
+    static Map<String, byte[]> readObjects(Testbed testbed) {
+        ObjectStore store = testbed.store().getObjects();
+        return store.list("", null).join().entries().stream()
+                .collect(Collectors.toMap(
+                        ListPage.Entry::key,
+                        entry -> ByteString.copyFrom(store.get(entry.key(), ByteRange.all())
+                                        .join()
+                                        .orElseThrow()
+                                        .bytes())
+                                .toByteArray()));
+    }
+
+    /** Replaces all blocks with an uploaded one, expires all earlier versions, and returns the new version. */
+    static long replaceTable(ShardFixture fixture, TestNode node) {
+        Request.Builder commit = fixture.newCommit("replacement");
+        commit.getCommitBuilder().getChangesBuilder(0).setTruncate(true);
+        Response response = node.execute(node.uploadBlocks(commit));
+        assertThat(response.hasReceipt()).as("%s", response).isTrue();
+        node.execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)));
+        return response.getReceipt().getVersion();
+    }
+
+    /** Returns whether {@code task} completed with the first {@code requestCount} requests of {@code connection}. */
+    static boolean killAfterRequests(
+            ShardFixture fixture, StoreConnection connection, int requestCount, CompletableFuture<?> task) {
+        fixture.environment.runUntil(
+                () -> task.isDone() || connection.getRequestCount() >= requestCount, Duration.ofMinutes(1));
+        connection.holdRequests(".*");
+        fixture.environment.runFor(Duration.ofSeconds(1));
+        assertThat(task).isNotCompletedExceptionally();
+        return task.isDone();
+    }
+
+    static void assertHealthy(ShardFixture fixture) {
+        assertThat(fixture.environment
+                        .await(Fsck.checkStore(fixture.store, fixture.environment))
+                        .findings())
+                .isEmpty();
+    }
+
+    static Testbed newTestbed(ShardFixture fixture) {
+        return Testbed.create(fixture.environment, request -> TimeUnit.MILLISECONDS.toNanos(20));
+    }
+
+    static BackupProgress newProgress() {
+        return new BackupProgress(byteCount -> {});
+    }
+}
