@@ -30,7 +30,10 @@ public final class HedgePolicy {
     private static final int CONFLICT_PROBE_INTERVAL = 64;
 
     /** The bandwidth that a node may spend on simultaneous copies: about 1 Gbit/s. */
-    private static final long COPY_BYTES_PER_SECOND = 128 << 20;
+    private static final long MAX_COPY_BYTES_PER_SECOND = 128 << 20;
+
+    /** On a real network, bytes cost the CPU time that a small node needs for commits. */
+    private static final long COPY_BYTES_PER_CPU_SECOND = 8 << 20;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -46,6 +49,7 @@ public final class HedgePolicy {
     private static final double READ_BACK_FACTOR_STEP = 0.05;
 
     private final SpeculationBudget budget;
+    private final long copyBytesPerSecond;
     private final List<LatencyWindow> readLatencies = newWindows();
     private final List<LatencyWindow> writeLatencies = newWindows();
 
@@ -60,7 +64,8 @@ public final class HedgePolicy {
     private int previousSegmentCount;
     private double segmentBytesPerSecond;
 
-    HedgePolicy(LongSupplier clockNanos) {
+    HedgePolicy(LongSupplier clockNanos, int processorCount) {
+        copyBytesPerSecond = Math.min(MAX_COPY_BYTES_PER_SECOND, COPY_BYTES_PER_CPU_SECOND * processorCount);
         budget = new SpeculationBudget(clockNanos);
         windowStartNanos = clockNanos.getAsLong();
     }
@@ -103,7 +108,7 @@ public final class HedgePolicy {
         }
         boolean hasFewSegments = Math.max(previousSegmentCount, windowSegmentCount) <= MAX_DENSE_SEGMENTS_PER_WINDOW;
         for (Priority candidate : EnumSet.range(priority, Priority.CRITICAL_BULK)) {
-            if (segmentBytesPerSecond * (candidate.copyCount - 1) <= COPY_BYTES_PER_SECOND
+            if (segmentBytesPerSecond * (candidate.copyCount - 1) <= copyBytesPerSecond
                     && (hasFewSegments || candidate != Priority.CRITICAL_DENSE)) {
                 return candidate;
             }

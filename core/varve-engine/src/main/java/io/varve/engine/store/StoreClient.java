@@ -37,7 +37,13 @@ public final class StoreClient implements AutoCloseable {
     private volatile boolean isClosed;
 
     public StoreClient(ObjectStore store, ObjectFormat format, Environment environment) {
-        this(store, format, environment, environment.newEventLoop(), new HedgePolicy(environment::nanoTime), null);
+        this(
+                store,
+                format,
+                environment,
+                environment.newEventLoop(),
+                new HedgePolicy(environment::nanoTime, environment.getProcessorCount()),
+                null);
     }
 
     private StoreClient(

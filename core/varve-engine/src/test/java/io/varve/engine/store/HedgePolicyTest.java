@@ -11,14 +11,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HedgePolicyTest {
     @ParameterizedTest
     @CsvSource({
-        "80, 32, CRITICAL_DENSE",
-        "800, 32, CRITICAL",
-        "80, 512, CRITICAL",
-        "200, 512, CRITICAL_SPARSE",
-        "400, 512, CRITICAL_BULK"
+        "4, 80, 192, CRITICAL",
+        "16, 80, 32, CRITICAL_DENSE",
+        "16, 800, 32, CRITICAL",
+        "16, 80, 512, CRITICAL",
+        "16, 200, 512, CRITICAL_SPARSE",
+        "16, 400, 512, CRITICAL_BULK"
     })
-    void sendsFewerCopiesAsTheNodeWritesMore(int segmentsPerSecond, int segmentKib, Priority expected) {
-        HedgePolicy policy = new HedgePolicy(() -> 0);
+    void sendsFewerCopiesAsTheNodeWritesMore(
+            int processorCount, int segmentsPerSecond, int segmentKib, Priority expected) {
+        HedgePolicy policy = new HedgePolicy(() -> 0, processorCount);
         long intervalNanos = TimeUnit.SECONDS.toNanos(1) / segmentsPerSecond;
 
         List<Priority> priorities = IntStream.range(0, 3 * segmentsPerSecond)

@@ -28,6 +28,11 @@ public interface Environment {
         return 1;
     }
 
+    /** Returns the number of CPUs that the process may use. In virtual time it does not depend on the host. */
+    default int getProcessorCount() {
+        return 16;
+    }
+
     /** Returns the CPU time that the process has used, divided by its number of CPUs. Virtual time uses none. */
     default long getCpuNanosPerProcessor() {
         return 0;

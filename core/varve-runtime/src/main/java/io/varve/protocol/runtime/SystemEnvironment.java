@@ -70,7 +70,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     @Override
     public long getCpuNanosPerProcessor() {
         return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
-                / Runtime.getRuntime().availableProcessors();
+                / getProcessorCount();
+    }
+
+    @Override
+    public int getProcessorCount() {
+        return Runtime.getRuntime().availableProcessors();
     }
 
     @Override
