@@ -37,9 +37,14 @@ parent. Both had a log for each of 32 shards. The nodes were 62 to 69% busy. No 
 | Takeovers, a count | 35, 27, 26 | 65, 68, 43 |
 
 The gains at the crashes belong to the limit on a new node's weight, and those at the other events to the detection of
-degraded nodes. Two things got worse. An idle cluster has three leaders, and was still spreading to five 20 s after the load
+degraded nodes. Two things got worse. An idle cluster then had three leaders, and was still spreading to five 20 s after the load
 began, which raised the calm p99. And shards move about twice as often. The last four findings below came after these runs,
-and **their changes have not been measured on real processes**.
+and **their changes have no alternating measurement on real processes**.
+
+On eight real machines of four cores, a load that rose to 40,000 commits/s in 15 s overwhelmed the three cold leaders for 55 s. Release 0.1.0,
+with all eight leading, had a slowest commit of 0.5 s there. The default minimum is therefore eight leaders. Idle logs cost nothing, but a
+lightly loaded large cluster pays for up to eight logs where three would do. Overloaded cold nodes also declared themselves degraded in
+that run, which is not fixed.
 
 ## Virtual time
 
@@ -56,6 +61,18 @@ With three leaders, 300 idle nodes with 256 shards send 10 requests a node and s
 by count had slowest commits of 819 ms at 50% utilization and 7,106 ms at 75%, and this design has 981 and 8,945 ms (with the new log). In
 that model a process speeds up only by using CPU time, so a slow ramp keeps the survivors overloaded for longer.
 
+## Class archives
+
+CPU seconds until a node on two CPUs listens, in three alternating runs on a busy machine:
+
+| JDK | Without | With |
+|---|---|---|
+| 17, `-XX:SharedArchiveFile` | 2.76, 3.24, 2.71 | 1.46, 1.43, 1.58 |
+| 25, `-XX:AOTCache` | 3.22, 3.20, 3.17 | 1.15, 1.68, 1.31 |
+
+Both were trained on a start without load. They save time during which the node leads nothing, so the launcher does not create
+them for nodes. An ahead-of-time cache trained under load, which would hold method profiles too, was not tried.
+
 ## Failures and wrong guesses
 
 - The limit first grew by half and shrank by a fifth, on scheduling delay alone. Shards were pushed onto nodes that were 99% busy, and
@@ -70,7 +87,7 @@ that model a process speeds up only by using CPU time, so a slow ramp keeps the 
   includes the link's recent round trip. Together with a standby's probe being held for 50 ms instead of 100, it shortened the slowest
   commit when one of three nodes accepts no requests from 621 ms to between 478 and 548. Later candidates pay for it with a hold of 200 ms: when 3 of 10
   nodes pause, the slowest commit is 446 to 835 ms, and was 588 in the one seed measured.
-- Gossip after every change cost each of 20 nodes 2,789 requests for one failover of 2,560 shards. It is now sent at most every 20 ms.
+- Gossip after every change cost each of 20 nodes 2,789 requests for one failover of 2,560 shards. Sending it at most every 20 ms gave 950.
 - Nodes that read a new epoch from `root` kept different loads under equal digests, so their plans could differ for ever.
 - New JVMs declared themselves degraded while they opened their first connections. The first 3 s no longer count.
 - I expected 16 busy loops a CPU to delay a task by 48 ms. Linux favors threads that wake up, and the delay was 10 to 26 ms while

@@ -16,8 +16,11 @@ public record PlacementOptions(int minLeaderCount, int targetLoad) {
     /** Over a real network, this keeps a CPU about half busy. */
     private static final int DEFAULT_LOAD_PER_CPU = 1_500;
 
+    /** With fewer, a sudden load overwhelms cold leaders before spares have warmed up (journal/load-placement.md). */
+    private static final int DEFAULT_MIN_LEADER_COUNT = 8;
+
     public static final PlacementOptions DEFAULT = new PlacementOptions(
-            3,
+            DEFAULT_MIN_LEADER_COUNT,
             Math.min(
                     MAX_DEFAULT_LOAD,
                     DEFAULT_LOAD_PER_CPU * Runtime.getRuntime().availableProcessors()));
