@@ -37,3 +37,28 @@ The SDK keeps its session cache inside its client, whose CPU cost is the reason 
 renewable credentials now serves both sessions and roles, whose providers used to block an event loop. It times a session with the
 monotonic clock from the documented five minutes, so a wrong host clock cannot keep an expired one. The SDK's own client also runs against
 the simulator's directory buckets, so that the adapter and the simulator cannot share a misreading of the session protocol.
+
+## Review against the vendors' references
+
+Both adapters were compared with excerpts of these pages, some of them as reproduced in the SDKs' generated documentation.
+No request went to a real service.
+
+| Subject | Page | Result |
+|---|---|---|
+| S3 conditions, 409 and 412 | PutObject | Agrees |
+| Session token header, lifetime, default mode and inherited encryption | CreateSession, PutObject | Agrees. Older editions give `ReadWrite` as the default mode |
+| KMS in a session | CreateSession | **Fixed.** `aws:kms` without a key id gets status 400, and an alias is unsupported. Two tests used the former, because the mocks accept it. The URI is now refused |
+| Transient errors | S3's list of error codes | **Fixed.** `RequestTimeout` has status 400, so it was `refused`, and waiting mutations could get an early `TIMEOUT`. The error code now takes precedence over the status |
+| Checksums of bulk deletes | DeleteObjects | Agrees |
+| Listing order, prefixes and ETags | Differences for directory buckets | Agrees |
+| Azure conditions and error codes | Specifying conditional headers for Blob service operations, Blob service error codes | Agrees |
+| Azure ranges | Specifying the range header for Blob service operations | Agrees: there is no suffix form |
+| Short pages with a marker | The `maxresults` parameter of listings | Agrees. An empty page is now tested |
+| Azure deletes | Delete Blob | A blob with a snapshot cannot be deleted alone. The adapter reports the failure and keeps the snapshot |
+
+`SlowDown` and KMS's two throttling codes now mean `throttled` with any status. That is a precaution: user reports show KMS
+throttling through S3 as 503 `SlowDown`, and as status 400 only from KMS itself.
+
+Signatures and endpoint URLs come from the SDKs, and were not compared with the references. The S3 adapter passes only the bucket and
+region to the endpoint rules, so it ignores the SDK's FIPS and dual-stack settings. An Azure delete reports throttling for each key without
+the reason `throttled`.

@@ -143,24 +143,36 @@ class AzureResponseTest {
 
     @Test
     void listsOnePageWithOneRequestAndOmitsDirectories() {
-        byte[] body = """
+        handler = serveXml("""
                 <EnumerationResults><Blobs>
                 <Blob><Name>log</Name><Properties><Content-Length>0</Content-Length></Properties>
                 <Metadata><hdi_isfolder>true</hdi_isfolder></Metadata></Blob>
                 <Blob><Name>log/1</Name><Properties><Content-Length>7</Content-Length></Properties></Blob>
                 </Blobs><NextMarker>next</NextMarker></EnumerationResults>
-                """.replace("\n", "").getBytes(StandardCharsets.UTF_8);
-        handler = exchange -> {
-            exchange.getResponseHeaders().add("Content-Type", "application/xml");
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-        };
+                """);
         for (int index = 0; index < 3; index++) {
             assertThat(store.list("", null).join())
                     .isEqualTo(new ListPage(List.of(new ListPage.Entry("log/1", 7)), "next"));
         }
         assertThat(requestCount).hasValue(3);
+    }
+
+    @Test
+    void keepsTheMarkerOfAnEmptyPage() {
+        handler = serveXml("<EnumerationResults><Blobs /><NextMarker>next</NextMarker></EnumerationResults>");
+        assertThat(store.list("", null).join()).isEqualTo(new ListPage(List.of(), "next"));
+        handler = serveXml("<EnumerationResults><Blobs /><NextMarker /></EnumerationResults>");
+        assertThat(store.list("", "next").join()).isEqualTo(new ListPage(List.of(), null));
+    }
+
+    private static HttpHandler serveXml(String xml) {
+        byte[] body = xml.replace("\n", "").getBytes(StandardCharsets.UTF_8);
+        return exchange -> {
+            exchange.getResponseHeaders().add("Content-Type", "application/xml");
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        };
     }
 
     private static HttpHandler serveBlob(byte[] blob, String token) {

@@ -25,6 +25,7 @@ record S3Location(
         boolean usesCredentialChain,
         Map<String, String> encryptionHeaders) {
     private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
+    private static final String KEY_ID_HEADER = ENCRYPTION_HEADER + "-aws-kms-key-id";
 
     static S3Location parseUri(URI uri) {
         String bucket = uri.getAuthority();
@@ -46,13 +47,27 @@ record S3Location(
             throw new IllegalArgumentException("S3 region '" + region + "' must consist of [A-Za-z0-9-]");
         }
         String endpoints = parameters.get("endpoint");
-        return new S3Location(
+        S3Location location = new S3Location(
                 bucket,
                 prefix,
                 endpoints == null ? List.of() : parseEndpoints(endpoints),
                 region,
                 StoreUris.usesCredentialChain(parameters),
                 parseEncryption(parameters.get("sse"), parameters.get("kms-key-id")));
+        location.checkSessionEncryption();
+        return location;
+    }
+
+    /** CreateSession accepts neither the AWS managed key nor an alias. */
+    private void checkSessionEncryption() {
+        String keyId = encryptionHeaders.get(KEY_ID_HEADER);
+        if (isDirectoryBucket()
+                && "aws:kms".equals(encryptionHeaders.get(ENCRYPTION_HEADER))
+                && (keyId == null || keyId.contains("alias/"))) {
+            throw new IllegalArgumentException(
+                    "KMS encryption of directory bucket '" + bucket + "' requires kms-key-id to be a key id or key ARN."
+                            + " To use the bucket's default encryption, omit sse and kms-key-id");
+        }
     }
 
     /** Returns whether this is an S3 Express directory bucket, for which S3 reserves the suffix. */
@@ -75,7 +90,7 @@ record S3Location(
             if (!keyId.matches("[A-Za-z0-9:/_-]+")) {
                 throw new IllegalArgumentException("kms-key-id '" + keyId + "' must be a key id, an alias or an ARN");
             }
-            headers.put(ENCRYPTION_HEADER + "-aws-kms-key-id", keyId);
+            headers.put(KEY_ID_HEADER, keyId);
         }
         return headers;
     }

@@ -156,7 +156,10 @@ final class S3Responses {
                 XmlDomParser.parse(new ByteBufInputStream(response.body().duplicate()));
         if (!List.of(rootNames).contains(root.elementName())) {
             throw new StorageException(
-                    "expected a " + rootNames[0] + " document, received " + describeError(response), null);
+                    "expected a " + rootNames[0] + " document, received " + describeError(response),
+                    null,
+                    classifyError(response),
+                    response.status());
         }
         return root;
     }
@@ -171,8 +174,16 @@ final class S3Responses {
     }
 
     private static StorageException createStatusError(HttpReply response) {
-        return new StorageException(
-                describeError(response), null, WriteResult.Reason.fromHttpStatus(response.status()), response.status());
+        return new StorageException(describeError(response), null, classifyError(response), response.status());
+    }
+
+    // S3 sends some transient errors with status 400 or 200.
+    private static WriteResult.Reason classifyError(HttpReply response) {
+        return switch (findErrorCode(response)) {
+            case "SlowDown", "ThrottlingException", "KMS.ThrottlingException" -> WriteResult.Reason.THROTTLED;
+            case "RequestTimeout" -> WriteResult.Reason.OTHER;
+            default -> WriteResult.Reason.fromHttpStatus(response.status());
+        };
     }
 
     private static String describeError(HttpReply response) {

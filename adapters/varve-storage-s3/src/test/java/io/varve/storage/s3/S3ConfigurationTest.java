@@ -45,6 +45,9 @@ class S3ConfigurationTest {
                 "s3://bucket?endpoint=http://a,http://a|duplicate",
                 "s3://bucket?sse=kms|aws:kms",
                 "s3://bucket?sse=AES256&kms-key-id=alias/varve|aws:kms",
+                "s3://log--usw2-az1--x-s3?sse=aws:kms|key id or key ARN",
+                "s3://log--usw2-az1--x-s3?kms-key-id=alias/varve|key id or key ARN",
+                "s3://log--usw2-az1--x-s3?kms-key-id=arn:aws:kms:us-west-2:1:alias/varve|key id or key ARN",
                 "s3://bucket?credentials=password|chain",
                 "s3://id:password@bucket|credentials"
             })

@@ -28,7 +28,7 @@ class S3ConformanceTest {
     @TestFactory
     Stream<DynamicTest> verifyDirectoryBucket() {
         return createTests(
-                "s3://log--use1-az4--x-s3/prefix?region=us-east-1&sse=aws:kms&endpoint=" + first.getEndpoint());
+                "s3://log--use1-az4--x-s3/prefix?region=us-east-1&kms-key-id=1234abcd&endpoint=" + first.getEndpoint());
     }
 
     @TestFactory

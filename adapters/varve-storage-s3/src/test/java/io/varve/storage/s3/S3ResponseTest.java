@@ -102,6 +102,30 @@ class S3ResponseTest {
                         .hasFieldOrPropertyWithValue("httpStatus", status));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "400,RequestTimeout,OTHER",
+        "400,ThrottlingException,THROTTLED",
+        "400,KMS.ThrottlingException,THROTTLED",
+        "400,InvalidArgument,REFUSED"
+    })
+    void classifiesTransientErrorsByCode(int status, String code, WriteResult.Reason expectedReason) {
+        server.setResponse(status, "<Error><Code>" + code + "</Code></Error>", Map.of());
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join())
+                .hasFieldOrPropertyWithValue("reason", expectedReason);
+        assertThatThrownBy(store.get("key", ByteRange.all())::join)
+                .cause()
+                .hasFieldOrPropertyWithValue("failureReason", expectedReason);
+    }
+
+    @Test
+    void detectsThrottlingInAnErrorDocumentWithStatus200() {
+        server.setResponse(200, "<Error><Code>SlowDown</Code></Error>", Map.of());
+        assertThatThrownBy(store.delete(List.of("key"))::join)
+                .cause()
+                .hasFieldOrPropertyWithValue("failureReason", WriteResult.Reason.THROTTLED);
+    }
+
     @Test
     void signsEncryptionHeadersOnWritesOnly() {
         URI uri = URI.create(server.getStoreUri("http://127.0.0.1") + "&kms-key-id=alias/varve");
@@ -121,8 +145,8 @@ class S3ResponseTest {
 
     @Test
     void signsWithOneSessionAndRecoversFromAFailedCreateSession() {
-        URI uri = URI.create(
-                "s3://log--use1-az4--x-s3?region=us-east-1&sse=aws:kms&endpoint=http://127.0.0.1:" + server.getPort());
+        URI uri = URI.create("s3://log--use1-az4--x-s3?region=us-east-1&kms-key-id=1234abcd&endpoint=http://127.0.0.1:"
+                + server.getPort());
         try (ObjectStore express = S3ObjectStoreProvider.open(uri, "key", "secret")) {
             assertThatThrownBy(express.get("key", ByteRange.all())::join)
                     .hasMessageContaining("CreateSession failed: status 404");
