@@ -1,5 +1,7 @@
 # Why leaders are fenced by seals
 
+This describes release 0.1.0. Shards now share [one stream for each node](log-streams.md).
+
 **Problem.** A leader can be paused for any time and resume believing that it leads. It must not acknowledge
 a commit that its successor does not have.
 

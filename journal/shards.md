@@ -1,5 +1,7 @@
 # Why databases share a log
 
+This describes release 0.1.0. Shards now share [one stream for each node](log-streams.md).
+
 **Problem.** 40,000 commits/s arrive over 12,000 databases with a Zipf distribution. The median database
 commits about once a second, far less often than a store round trip, so a log of its own has nothing to batch.
 At 5 USD per million writes, one write for each commit would cost about 520,000 USD a month.

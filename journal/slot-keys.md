@@ -1,5 +1,7 @@
 # Several keys for one log slot
 
+This describes release 0.1.0. Shards now share [one stream for each node](log-streams.md).
+
 **Problem.** A hedged write sends the same bytes to the same key. Amazon S3 may answer a conditional write that overlaps
 another with 409. No hedge can win on such a store, and commit p99 is then well above that of one plain write.
 Whether S3 refuses for the whole duration of a write, as the simulator's fault does, is not measured.

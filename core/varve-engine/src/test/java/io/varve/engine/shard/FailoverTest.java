@@ -4,6 +4,7 @@ import static io.varve.engine.shard.LedgerTest.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CreateDatabase;
@@ -179,6 +180,18 @@ class FailoverTest {
         assertThat(response.getFailure().getMessage()).contains(key);
         assertThatThrownBy(() -> environment.await(fixture.startNode().startTakeover()))
                 .hasMessageContaining(key);
+    }
+
+    @Test
+    void exceptionOnTheEventLoopEndsTheEpoch() {
+        leader.execute(fixture.newCommit("a"));
+        leader.shard.applyUpdate(ByteString.copyFromUtf8("malformed"));
+        environment.runFor(Duration.ofSeconds(1));
+        assertThat(leader.shard.getStatus().isLeader()).isFalse();
+
+        environment.await(leader.startTakeover());
+        assertThat(leader.execute(fixture.newCommit("b")).getReceipt().getVersion())
+                .isEqualTo(2);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.Traffic;
 import io.varve.bench.report.Report;
 import io.varve.localcluster.ClusterConfig;
+import io.varve.server.NodeOptions;
 import io.varve.simulator.Fault;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.LatencyProfile;
@@ -39,7 +40,7 @@ final class ClusterOptions {
             scope = INHERIT,
             paramLabel = "N",
             description = "Number of shards. Default: 32, 1 for isolation.")
-    int shardCount = 32;
+    int shardCount = NodeOptions.DEFAULT_SHARD_COUNT;
 
     @Option(
             names = "--store-profile",
