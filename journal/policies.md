@@ -1,0 +1,60 @@
+# Usage and policies
+
+Retention for 12,000 tenants took one command each, nothing reported or bounded a tenant's bytes, and a table of 100,000 one-row
+commits took 16 s to query. The figures below come from three secured nodes with 256 shards and the `s3` simulator, on a shared
+machine, so they are only indications. The rejected options were reasoned about, not built.
+
+## Where a policy lives
+
+| Option | Verdict |
+|---|---|
+| One object that nodes poll | A node with a stale copy could expire versions after a longer retention was acknowledged. A lease would make safety depend on clocks |
+| A node's client that sends `expire` | The same race, with the request in flight |
+| A copy in each shard's log | Chosen. The expiry reads the policy in its own decision, and a deposed leader's decision never becomes durable (R3, R5), so no new rule is needed |
+
+The price is that a prefix changes in 256 writes, not atomically: 0.9 s for the command. A partial change is reported as uncertain and
+listed as incomplete. A commit looks up one key in a shard without policies, and otherwise two plus one for each distinct prefix length.
+
+An expiry causes a scan of its database and an erasure, so expiring every database in each 15 s round would never let the scans rest.
+A database is due after each tenth of its retention, at a phase from the hash of its name, which needs no stored schedule.
+
+## Usage
+
+Summing block entries grows with history. The counters are instead in the database's entry, which each commit rewrites anyway.
+`usage` of 120,002 databases took 2.1 s with the JVM's start. Databases of 0.1.0 are counted in the background, by a cursor over block
+keys, so that releases during the count know what to subtract. Reads are saved once a minute, because a save costs an otherwise idle shard
+a log write and a checkpoint.
+
+## Quotas
+
+Shedding with `OVERLOADED` would pace the writer, but it can end a keyed call as uncertain. A recorded refusal is final, and the ledger is
+consulted before it, so re-sends replay. The token bucket is one timestamp in the database's entry, because a decision may run twice and so cannot
+change memory. A refusal still writes a ledger entry: the quota bounds versions, and flow control bounds load.
+
+A delete rewrites blocks, and so adds bytes. Exempting rewrites lets a tenant grow its history above the quota by replacing blocks. A ceiling
+on that would refuse deletes when an operator lowers a quota, so there is none.
+
+## Compaction
+
+| `SELECT sum(id), count(*)` after 100,000 one-row commits in 28 s | Time |
+|---|---|
+| No policy | 15.9 s |
+| `--compact auto`, at once after the last commit | 3.0 s |
+| The next query | 1.0 s |
+| After `varve compact` | 1.0 s |
+
+So at 3,500 commits/s into one table, the goal of twice the compacted time is missed until the next pass has run.
+
+## Cost
+
+`fleet` ran at 3,000 commits/s on 12,000 databases, alternately without and with a policy of all four settings. No version was old enough to expire.
+
+| Commit p99, ms | No matching policy | Policy |
+|---|---|---|
+| Raw blocks | 64.0, 62.1, 63.0 | 63.3, 64.4, 63.7 |
+| `--rows`, which is compacted; one run | 161 | 159 |
+
+`fleet` assumes that it is the only writer, so with `--rows` it reports compactions as violations.
+
+The first version gave retention and the usage migration their own timers. Two cases of `OverloadTest` then failed, probably because the timers'
+jitter shifted the seeded random sequence. Both tasks now share the release round's timer, which also releases blocks right after their expiry.
