@@ -9,6 +9,7 @@ import io.varve.server.NodeServer;
 import io.varve.server.Startup;
 import io.varve.server.logging.AsyncLog;
 import io.varve.server.logging.JsonLogLayout;
+import io.varve.server.placement.PlacementOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import io.varve.storage.PartitionedObjectStore;
@@ -118,8 +119,22 @@ public final class NodeCommand implements Callable<Integer> {
             names = "--failure-timeout",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
-            description = "How long a leader may leave a probe unanswered before a takeover. Default: 400ms.")
+            description = "How long a leader may leave a probe unanswered before a takeover. Default: 300ms.")
     private Duration failureTimeout = NodeOptions.DEFAULT.failureTimeout();
+
+    @Option(
+            names = "--min-leaders",
+            paramLabel = "N",
+            description =
+                    "The nodes that lead shards even without load. Give all nodes the same value. Default: ${DEFAULT-VALUE}.")
+    private int minLeaderCount = PlacementOptions.DEFAULT.minLeaderCount();
+
+    @Option(
+            names = "--target-load",
+            paramLabel = "N",
+            description =
+                    "The requests a second that this node should lead at most; 16 KiB count as one more. Default: 1500 a CPU, at most 15000.")
+    private int targetLoad = PlacementOptions.DEFAULT.targetLoad();
 
     @Option(
             names = "--log-format",
@@ -182,6 +197,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeOptions.Builder options = NodeOptions.builder()
                 .storeUri(storeUri)
                 .failureTimeout(failureTimeout)
+                .placementOptions(new PlacementOptions(minLeaderCount, targetLoad))
                 .engineOptions(EngineOptions.DEFAULT
                         .withLedgerRetention(ledgerRetention)
                         .withWritePolicy(writePolicy)
