@@ -35,6 +35,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     TAG_EXISTS: _ClassVar[FailureCode]
     TOO_MANY_TAGS: _ClassVar[FailureCode]
     DATABASE_IN_USE: _ClassVar[FailureCode]
+    INVALID_BACKUP: _ClassVar[FailureCode]
     CLOCK_SKEW: _ClassVar[FailureCode]
     OFFSET_CONFLICT: _ClassVar[FailureCode]
     BYTE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
@@ -81,6 +82,7 @@ TAG_NOT_FOUND: FailureCode
 TAG_EXISTS: FailureCode
 TOO_MANY_TAGS: FailureCode
 DATABASE_IN_USE: FailureCode
+INVALID_BACKUP: FailureCode
 CLOCK_SKEW: FailureCode
 OFFSET_CONFLICT: FailureCode
 BYTE_QUOTA_EXCEEDED: FailureCode

@@ -25,6 +25,7 @@ import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.GetUsage;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RestorePage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -126,6 +127,15 @@ public final class VarveClient implements AutoCloseable {
 
     public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name, RequestId requestId) {
         return startDrop(getDatabase(name), requestId.toString(), true).toFuture();
+    }
+
+    /** Sends one page for {@code varve backup restore}, and returns the index of the page that {@code name} needs next. */
+    public CompletableFuture<Integer> restorePageAsync(String name, RestorePage page) {
+        return getDatabase(name)
+                .startMutation(
+                        Request.newBuilder().setRestorePage(page),
+                        response -> Math.toIntExact(response.getReceipt().getVersion()))
+                .toFuture();
     }
 
     /** Returns all databases in name order. The result is not an atomic snapshot. */

@@ -50,7 +50,7 @@ public final class Requests {
             case GET_TRANSACTION, LIST_TRANSACTIONS, LIST_BATCHES -> Kind.READ;
             case CREATE_TAG, DELETE_TAG, RESTORE, EXPIRE_VERSIONS -> Kind.MUTATION;
             case LIST_TAGS, LIST_OFFSETS, WATCH, ESTIMATE_RELEASE, GET_ERASURE -> Kind.READ;
-            case COMMIT_ROWS, SET_POLICY -> Kind.MUTATION;
+            case COMMIT_ROWS, RESTORE_PAGE, SET_POLICY -> Kind.MUTATION;
             case LIST_POLICIES, GET_USAGE -> Kind.READ;
             case ENCODE_ROWS, READ_ROWS -> Kind.READ;
             case GET_LOG_POSITION -> Kind.LEADER_READ;
@@ -105,7 +105,7 @@ public final class Requests {
     }
 
     /**
-     * Returns whether the blocks of {@code request} may travel in a log segment. Staged blocks never do, and neither do
+     * Returns whether the blocks of {@code request} may travel in a log segment. Staged and restored blocks never do, and neither do
      * blocks whose index entries are too large for one decision.
      */
     public static boolean fitsInline(Request request, long inlineCommitBytes) {
@@ -119,6 +119,7 @@ public final class Requests {
         }
         return blockBytes == 0
                 || (!request.hasStageBatch()
+                        && !request.hasRestorePage()
                         && blockBytes <= inlineCommitBytes
                         && entryBytes <= MAX_INLINE_ENTRY_BYTES);
     }
@@ -141,9 +142,11 @@ public final class Requests {
 
     /** Returns the table changes of {@code request}, which hold every block that it carries. */
     public static List<TableChange> getChanges(Request request) {
-        return request.hasStageBatch()
-                ? request.getStageBatch().getBatch().getChangesList()
-                : request.getCommit().getChangesList();
+        return switch (request.getOperationCase()) {
+            case STAGE_BATCH -> request.getStageBatch().getBatch().getChangesList();
+            case RESTORE_PAGE -> request.getRestorePage().getChangesList();
+            default -> request.getCommit().getChangesList();
+        };
     }
 
     /** Returns the Arrow data that {@code request} carries for a node to encode. */
@@ -168,9 +171,12 @@ public final class Requests {
     public static Request.Builder mapBlocks(Request request, UnaryOperator<NewBlock> mapper) {
         Request.Builder builder = request.toBuilder();
         if (!getChanges(request).isEmpty()) {
-            List<TableChange.Builder> changes = request.hasStageBatch()
-                    ? builder.getStageBatchBuilder().getBatchBuilder().getChangesBuilderList()
-                    : builder.getCommitBuilder().getChangesBuilderList();
+            List<TableChange.Builder> changes = switch (request.getOperationCase()) {
+                case STAGE_BATCH ->
+                    builder.getStageBatchBuilder().getBatchBuilder().getChangesBuilderList();
+                case RESTORE_PAGE -> builder.getRestorePageBuilder().getChangesBuilderList();
+                default -> builder.getCommitBuilder().getChangesBuilderList();
+            };
             for (TableChange.Builder change : changes) {
                 for (int index = 0; index < change.getAddedBlocksCount(); index++) {
                     change.setAddedBlocks(index, mapper.apply(change.getAddedBlocks(index)));

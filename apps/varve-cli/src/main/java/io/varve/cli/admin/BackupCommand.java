@@ -1,20 +1,28 @@
 package io.varve.cli.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
+import io.varve.cli.command.ClusterOptions;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.command.Subcommand;
 import io.varve.cli.output.Fields;
+import io.varve.client.UncertainOutcomeException;
+import io.varve.client.VarveClient;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.ClusterRestore;
+import io.varve.engine.backup.DatabaseRestore;
+import io.varve.protocol.RequestValidator;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.storage.ObjectStore;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
@@ -22,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The command {@code varve backup}. */
 @Command(
@@ -45,9 +54,12 @@ public final class BackupCommand {
                 report = transfer.apply(environment, new BackupProgress(progressBar::addBytes))
                         .join();
             } catch (CompletionException e) {
+                // An uncertain outcome keeps its exit code.
+                Throwables.throwIfInstanceOf(Futures.unwrapCause(e), UncertainOutcomeException.class);
                 throw new IllegalStateException(
                         label + " did not complete: " + Futures.unwrapCause(e).getMessage(), e);
             }
+            getInvocation().recordEffect();
             printResult(new Fields()
                     .add("backup_time", report.backupTime())
                     .add("copied_object_count", report.copiedObjectCount())
@@ -59,7 +71,7 @@ public final class BackupCommand {
     @Command(
             name = "create",
             description =
-                    "Backs up a running cluster. It copies only what the destination lacks, so run it again to resume or update.")
+                    "Backs up a running cluster or one database. It copies only what the destination lacks, so run it again to resume or update.")
     static final class CreateCommand extends TransferCommand {
         @Option(
                 names = "--to",
@@ -68,40 +80,87 @@ public final class BackupCommand {
                 description = "An empty store, or one with an earlier backup, which this one replaces.")
         private @Nullable URI backupUri;
 
+        @Parameters(arity = "0..1", paramLabel = "DB", description = "Default: the whole cluster.")
+        private @Nullable String database;
+
         @Mixin
         private StoreOptions store = new StoreOptions();
 
         @Override
         protected void runCommand() throws IOException {
+            if (database != null) {
+                RequestValidator.validateName("Database name", database);
+            }
             try (ObjectStore source = StoreOptions.openStore(store.findStoreUri());
                     ObjectStore backup = StoreOptions.openStore(requireNonNull(backupUri))) {
                 runTransfer(
                         "Backup",
-                        (environment, progress) -> Backup.createBackup(source, backup, environment, progress));
+                        (environment, progress) -> Backup.createBackup(
+                                source, backup, Objects.requireNonNullElse(database, ""), environment, progress));
             }
         }
     }
 
-    @Command(name = "restore", description = "Restores a backup. Run it again to resume.")
+    @Command(
+            name = "restore",
+            description =
+                    "Restores a cluster into an empty store, or one database into a running cluster. Run it again to resume.")
     static final class RestoreCommand extends TransferCommand {
         @Option(names = "--from", required = true, paramLabel = "URI", description = "The store that holds the backup.")
         private @Nullable URI backupUri;
 
+        @Parameters(
+                arity = "0..1",
+                paramLabel = "DB",
+                description = "The database to restore. Default: all that the backup holds.")
+        private @Nullable String database;
+
+        @Option(
+                names = "--as",
+                paramLabel = "NAME",
+                description = "The name of the restored database, which the cluster must never have had. Default: DB.")
+        private @Nullable String newName;
+
         @Option(
                 names = "--store",
-                required = true,
                 paramLabel = "URI",
-                description = "The empty store of the new cluster. Start its nodes afterwards.")
+                description = "For a whole cluster: its new, empty store. Start the nodes afterwards.")
         private @Nullable URI storeUri;
+
+        @Mixin
+        private ClusterOptions cluster = new ClusterOptions();
 
         @Override
         protected void runCommand() throws IOException {
-            try (ObjectStore backup = StoreOptions.openStore(requireNonNull(backupUri));
-                    ObjectStore destination = StoreOptions.openStore(requireNonNull(storeUri))) {
+            checkArgument(
+                    storeUri == null || (database == null && newName == null),
+                    "--store restores a whole cluster, and takes neither DB nor --as");
+            try (ObjectStore backup = StoreOptions.openStore(requireNonNull(backupUri))) {
+                if (storeUri == null) {
+                    restoreDatabase(backup);
+                } else {
+                    restoreCluster(backup, storeUri);
+                }
+            }
+        }
+
+        private void restoreCluster(ObjectStore backup, URI destinationUri) throws IOException {
+            try (ObjectStore destination = StoreOptions.openStore(destinationUri)) {
                 runTransfer(
                         "Restore",
                         (environment, progress) ->
                                 ClusterRestore.restoreCluster(backup, destination, environment, progress));
+            }
+        }
+
+        private void restoreDatabase(ObjectStore backup) throws IOException {
+            try (VarveClient client = cluster.openClient()) {
+                DatabaseRestore.PageSender sender =
+                        (name, page) -> client.restorePageAsync(Objects.requireNonNullElse(newName, name), page);
+                runTransfer(
+                        "Restore",
+                        (environment, progress) ->
+                                DatabaseRestore.restoreDatabase(backup, database, sender, environment, progress));
             }
         }
     }

@@ -1,11 +1,17 @@
 package io.varve.engine.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.varve.engine.catalog.Databases;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.identity.StoredRoots;
+import io.varve.engine.log.LogReplica;
+import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +20,13 @@ import java.util.concurrent.CompletableFuture;
 public final class Backup {
     private Backup() {}
 
-    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. */
+    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. {@code database} is empty for the whole cluster. */
     public static CompletableFuture<BackupReport> createBackup(
-            ObjectStore source, ObjectStore destination, Environment environment, BackupProgress progress) {
+            ObjectStore source,
+            ObjectStore destination,
+            String database,
+            Environment environment,
+            BackupProgress progress) {
         long startTimeMillis = environment.currentTimeMillis();
         return ClusterIdentity.read(source, environment)
                 .thenCompose(stored -> {
@@ -26,15 +36,36 @@ public final class Backup {
                             new StoreClient(source, identity.format(), environment),
                             new StoreClient(destination, identity.format(), environment),
                             progress,
-                            transfer -> BackupHead.beginRun(transfer, "").thenCompose(head -> {
-                                Streams streams =
-                                        new Streams(transfer.source(), StreamOptions.READ_ONLY, new StoredRoots());
-                                BackupFooter.Builder next = head.footer().toBuilder()
-                                        .setStartTimeMs(startTimeMillis)
-                                        .setShardCount(identity.shardCount());
-                                return new ClusterBackup(streams, head).runBackup(transfer, next);
-                            }));
+                            transfer -> runBackup(
+                                    transfer,
+                                    BackupFooter.newBuilder()
+                                            .setDatabase(database)
+                                            .setStartTimeMs(startTimeMillis)
+                                            .setShardCount(identity.shardCount())
+                                            .build()));
                 })
                 .thenApply(progress::toReport);
+    }
+
+    private static CompletableFuture<BackupFooter> runBackup(Transfer transfer, BackupFooter description) {
+        Streams streams = new Streams(transfer.source(), StreamOptions.READ_ONLY, new StoredRoots());
+        String database = description.getDatabase();
+        // A misspelled name must not claim the destination.
+        CompletableFuture<?> nameCheck = database.isEmpty()
+                ? completedFuture(null)
+                : new LogReplica(
+                                new ShardLog(
+                                        transfer.source(), Requests.getShard(database, description.getShardCount())),
+                                streams,
+                                transfer.cache())
+                        .readLatest(view -> Databases.getDatabase(view, database));
+        return nameCheck
+                .thenCompose(ignored -> BackupHead.beginRun(transfer, database))
+                .thenCompose(head -> {
+                    BackupFooter.Builder next = head.footer().toBuilder().mergeFrom(description);
+                    return database.isEmpty()
+                            ? new ClusterBackup(streams, head).runBackup(transfer, next)
+                            : new DatabaseBackup(transfer, head).runBackup(streams, next);
+                });
     }
 }

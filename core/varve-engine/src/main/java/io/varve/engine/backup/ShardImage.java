@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.block.BlockStore;
 import io.varve.engine.block.Packer;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ShardSnapshot;
@@ -21,6 +22,7 @@ import io.varve.engine.log.UnsettledBlocks;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.Streams;
+import io.varve.protocol.v1.BlockLocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +36,14 @@ final class ShardImage {
     final int shard;
     final Index index;
     final ShardSnapshot snapshot;
+    private final BlockStore blockStore;
     private final Map<String, Supplier<CompletableFuture<ByteString>>> unsettledPackReaders = new HashMap<>();
 
     /** Reads the index files of {@code snapshot} from {@code store}. */
     ShardImage(StoreClient store, IndexCache cache, int shard, ShardSnapshot snapshot) {
         this.store = store;
         this.shard = shard;
+        this.blockStore = new BlockStore(store);
         this.snapshot = snapshot;
         this.index = new Index(store, cache, ShardLayout.getShardPrefix(shard), snapshot.getManifest());
         index.applyRecords(snapshot.getRecords());
@@ -93,6 +97,14 @@ final class ShardImage {
         String key = getKey(object.name());
         return readBlocks(object.name(), () -> ObjectContent.readAnyCopy(store, key), ObjectContent::fromBlocks)
                 .thenApply(content -> content.retainBlocks(key, object));
+    }
+
+    CompletableFuture<ByteString> readBlock(BlockLocation location) {
+        int offset = Math.toIntExact(location.getOffset());
+        return readBlocks(
+                location.getObject(),
+                () -> blockStore.readBlock(shard, location),
+                body -> body.substring(offset, offset + location.getSize()));
     }
 
     /** Applies {@code extractor} to the body of the pack {@code name} if that is not an object of its own. */

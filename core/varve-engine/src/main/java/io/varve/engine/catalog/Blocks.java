@@ -13,6 +13,7 @@ import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.BlockPage;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.ListBlocks;
@@ -138,6 +139,15 @@ public final class Blocks {
     /** Decodes a value of {@link Family#BLOCKS} or {@link Family#REMOVED_BLOCKS}. */
     public static LocatedBlock decodeBlock(Family family, ByteString value) {
         return family == Family.BLOCKS ? LIVE_BLOCKS.parseValue(value) : decodeRemovedBlock(value);
+    }
+
+    /** Returns a value of {@link Family#BLOCKS} or {@link Family#REMOVED_BLOCKS} with another location. */
+    static ByteString replaceLocation(Family family, ByteString value, BlockLocation location) {
+        int offset = family == Family.BLOCKS ? 0 : Long.BYTES;
+        return value.substring(0, offset)
+                .concat(LIVE_BLOCKS.encodeValue(LIVE_BLOCKS.parseValue(value.substring(offset)).toBuilder()
+                        .setLocation(location)
+                        .build()));
     }
 
     static long decodeBlockId(byte[] key) {

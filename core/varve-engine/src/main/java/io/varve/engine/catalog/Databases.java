@@ -30,6 +30,12 @@ public final class Databases {
 
     public static Response createDatabase(Decision decision, Request request) {
         DatabaseEntry previous = DATABASES.get(decision.getView(), Keys.encode(request.getDatabase()));
+        if (previous != null && previous.hasPendingImport()) {
+            throw new FailureException(
+                    FailureCode.DATABASE_EXISTS,
+                    "Database '" + request.getDatabase()
+                            + "' has an unfinished restore from a backup; finish it or drop the database");
+        }
         if (previous != null && !previous.getDropped()) {
             throw new FailureException(
                     FailureCode.DATABASE_EXISTS, "Database '" + request.getDatabase() + "' already exists");
@@ -49,7 +55,10 @@ public final class Databases {
     }
 
     public static Response dropDatabase(Decision decision, Request request, boolean hasOpenTransaction) {
-        DatabaseEntry database = getDatabase(decision.getView(), request.getDatabase());
+        DatabaseEntry stored = findEntry(decision.getView(), request.getDatabase());
+        DatabaseEntry database = stored != null && stored.hasPendingImport()
+                ? stored.toBuilder().clearPendingImport().clearTagCount().build()
+                : getDatabase(decision.getView(), request.getDatabase());
         if (!request.getDropDatabase().getForce() && (hasOpenTransaction || database.getTagCount() > 0)) {
             throw new FailureException(
                     FailureCode.DATABASE_IN_USE,

@@ -65,9 +65,10 @@ public final class Versions {
         IndexView view = query.getView();
         byte[] key = encodeKey(name, version);
         view.prefetch(() -> HEADERS.get(view, key), () -> Databases.getDatabase(view, name));
-        new Retention(view, name, Databases.getDatabase(view, name)).checkRetained(version);
+        DatabaseEntry database = Databases.getDatabase(view, name);
+        new Retention(view, name, database).checkRetained(version);
         ManifestHeader manifest = requireNonNull(HEADERS.get(view, key));
-        query.requirePosition(manifest.getLogPosition());
+        query.requirePosition(Math.max(manifest.getLogPosition(), database.getImportPosition()));
         return manifest;
     }
 

@@ -120,7 +120,7 @@ public final class Outcomes {
                 key, IdempotencyKeys.getEntry(view, database, key), entry, entry == null ? id : null, transaction);
     }
 
-    /** A restored backup lacks the keys that were committed after it, so only a receipt settles an earlier request (R17). */
+    /** A restored backup lacks the keys that were committed after it, so only a receipt settles an earlier request (R8). */
     private static boolean isSettledByKey(IndexView view, String database, String key, RequestId id) {
         return !key.isEmpty()
                 && (RestoreTimes.precedesRestore(view, database, id)

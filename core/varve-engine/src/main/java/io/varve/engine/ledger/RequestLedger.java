@@ -48,7 +48,7 @@ public final class RequestLedger {
         return id.getIssueTimeMillis() >= ShardCounter.LEDGER_HORIZON.get(view);
     }
 
-    /** Fails with {@code LEDGER_EXPIRED} if {@code id}, which has no record, may have run after a restored backup (R17). */
+    /** Fails with {@code LEDGER_EXPIRED} if {@code id}, which has no record, may have run after a restored backup (R8). */
     public static void requireAfterRestore(IndexView view, String database, RequestId id) {
         if (RestoreTimes.precedesRestore(view, database, id)) {
             throw new FailureException(

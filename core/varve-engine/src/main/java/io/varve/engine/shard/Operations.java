@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import io.varve.engine.catalog.Blocks;
 import io.varve.engine.catalog.Committer;
+import io.varve.engine.catalog.DatabaseImport;
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.ErasureQueue;
 import io.varve.engine.catalog.Expiry;
@@ -70,6 +71,7 @@ final class Operations {
             case EXPIRE_VERSIONS ->
                 Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));
             case SET_POLICY -> Policies.setPolicy(decision, request);
+            case RESTORE_PAGE -> DatabaseImport.restorePage(decision, request);
             case CREATE_DATABASE -> Databases.createDatabase(decision, request);
             case DROP_DATABASE -> {
                 Transactions.abortAllTransactions(decision, request.getDatabase());

@@ -6,7 +6,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
 import io.varve.protocol.RequestId;
 
-/** When backups were restored. A request that was issued until then may have run in the source after the backup (R17). */
+/** When backups were restored. A request that was issued until then may have run in the source after the backup (R8). */
 public final class RestoreTimes {
     /** Denotes the restore of a cluster. No database has this name. */
     public static final String ALL_DATABASES = "";

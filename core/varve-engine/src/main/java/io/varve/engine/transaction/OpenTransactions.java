@@ -6,7 +6,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
 import io.varve.engine.state.Keys;
 
-/** Removes the open transactions from a backup. Each may commit in the source later, so its outcome must be uncertain (R17). */
+/** Removes the open transactions from a backup. Each may commit in the source later, so its outcome must be uncertain (R8). */
 public final class OpenTransactions {
     private OpenTransactions() {}
 

@@ -160,7 +160,7 @@ class ClusterBackupTest {
         StoreConnection connection = source.connectStore();
         connection.holdRequests(heldRequests);
         CompletableFuture<BackupReport> backup = Backup.createBackup(
-                connection, backupTestbed.connectStore("backup"), source.environment, newProgress());
+                connection, backupTestbed.connectStore("backup"), "", source.environment, newProgress());
         source.environment.runFor(Duration.ofSeconds(2));
         long version = replaceTable(source, leader);
         source.environment.runFor(Duration.ofMinutes(1));
@@ -228,7 +228,7 @@ class ClusterBackupTest {
     }
 
     private static CompletableFuture<BackupReport> startBackup(ShardFixture fixture, ObjectStore destination) {
-        return Backup.createBackup(fixture.connectStore(), destination, fixture.environment, newProgress());
+        return Backup.createBackup(fixture.connectStore(), destination, "", fixture.environment, newProgress());
     }
 
     private static CompletableFuture<BackupReport> startRestore(

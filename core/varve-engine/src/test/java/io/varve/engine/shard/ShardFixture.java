@@ -201,11 +201,15 @@ final class ShardFixture {
 
         /** Uploads the blocks of {@code request} as a node does, and returns the request that registers them. */
         Request.Builder uploadBlocks(Request.Builder request) {
-            long generation = execute(newRequest()
-                            .setGetLogPosition(GetLogPosition.newBuilder().setForUpload(true)))
-                    .getLogStatus()
-                    .getUploadGeneration();
-            return environment.await(new BlockStore(client).uploadBlocks(0, generation, request.build())).toBuilder();
+            return environment.await(startUpload(request)).toBuilder();
+        }
+
+        CompletableFuture<Request> startUpload(Request.Builder request) {
+            return shard.executeAsLeader(newRequest()
+                            .setGetLogPosition(GetLogPosition.newBuilder().setForUpload(true))
+                            .build())
+                    .thenCompose(response -> new BlockStore(client)
+                            .uploadBlocks(0, response.getLogStatus().getUploadGeneration(), request.build()));
         }
 
         UsageDescriptor getUsage() {

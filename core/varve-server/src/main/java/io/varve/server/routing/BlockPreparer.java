@@ -41,6 +41,10 @@ final class BlockPreparer {
 
     /** Returns whether {@code request} needs a preparer. If its blocks are small, raw and valid, it verifies them instead. */
     static boolean isNeeded(Request request) {
+        if (request.hasRestorePage()) {
+            // These blocks were validated when they were committed, and the leader compares their checksums.
+            return false;
+        }
         long byteCount = 0;
         for (TableChange change : Requests.getChanges(request)) {
             if (!request.hasInternal()

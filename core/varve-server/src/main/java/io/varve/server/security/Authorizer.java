@@ -44,6 +44,13 @@ public final class Authorizer {
                     FailureCode.PERMISSION_DENIED,
                     "Token '" + grant.name() + "' lacks the admin permission on all databases, which policies require");
         }
+        if (request.hasRestorePage() && !grant.coversAllDatabases()) {
+            // A page holds raw index entries, so a tenant must not be able to send one.
+            return Failures.newResponse(
+                    FailureCode.PERMISSION_DENIED,
+                    "Token '%s' lacks the admin permission on all databases, which restore_page requires"
+                            .formatted(grant.name()));
+        }
         Permission required = getRequiredPermission(request.getOperationCase());
         if (request.hasGetClusterStatus()
                 || request.hasListDatabases()
@@ -79,6 +86,7 @@ public final class Authorizer {
             case COMMIT_ROWS, ENCODE_ROWS -> Permission.WRITE;
             case READ_ROWS, GET_USAGE -> Permission.READ;
             case SET_POLICY, LIST_POLICIES -> Permission.ADMIN;
+            case RESTORE_PAGE -> Permission.ADMIN;
             case PEER -> Permission.NODE;
         };
     }

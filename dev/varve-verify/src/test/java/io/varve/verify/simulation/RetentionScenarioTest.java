@@ -1,15 +1,44 @@
 package io.varve.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.client.Database;
 import io.varve.client.Erasure;
 import io.varve.client.ExpiryRule;
+import io.varve.client.RequestIdentity;
+import io.varve.client.UncertainOutcomeException;
+import io.varve.client.VarveClient;
+import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.BackupProgress;
+import io.varve.engine.backup.DatabaseRestore;
+import io.varve.protocol.RequestId;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.memory.MemoryObjectStore;
 import io.varve.testkit.SimulatedProcess;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Expiry by age (R15) and erasure (R16), through the client. */
 final class RetentionScenarioTest extends ScenarioTestBase {
+    @Test
+    void restoredBackupReportsLaterRequestAsUncertain() {
+        ObjectStore backup = new MemoryObjectStore();
+        BackupProgress progress = new BackupProgress(byteCount -> {});
+        await(newCommit(database, "before").commitAsync());
+        await(Backup.createBackup(cluster.getStore().getObjects(), backup, DATABASE, environment, progress));
+        RequestId id = RequestId.generate(environment.currentTimeMillis(), environment.getRandom());
+        await(newCommit(database, "after").requestId(id).commitAsync());
+
+        VarveClient client = newClient("operator").build();
+        await(DatabaseRestore.restoreDatabase(
+                backup, null, (name, page) -> client.restorePageAsync("copy", page), environment, progress));
+        Database copy = client.getDatabase("copy");
+        assertThat(readTable(await(copy.getSnapshotAsync()))).containsExactly("before");
+        assertThatThrownBy(() -> await(copy.resolveAsync(RequestIdentity.ofRequestId(id))))
+                .isInstanceOf(UncertainOutcomeException.class);
+    }
+
     @Test
     void versionsCommittedUnderSlowClockDoNotExpireByAge() {
         SimulatedProcess leader = findLeader();

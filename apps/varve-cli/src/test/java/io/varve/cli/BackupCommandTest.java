@@ -1,0 +1,54 @@
+package io.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.client.Database;
+import io.varve.client.VarveClient;
+import io.varve.server.EmbeddedVarve;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupCommandTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void restoresIntoAnotherClusterOnlyWithAnOperatorToken() throws IOException {
+        URI store = Files.createDirectory(directory.resolve("store")).toUri();
+        URI backup = directory.resolve("backup").toUri();
+        try (EmbeddedVarve source = EmbeddedVarve.open(Path.of(store))) {
+            source.getClient().createDatabase("acme");
+            Database database = source.getClient().getDatabase("acme");
+            database.newCommit().addBlock("events", new byte[] {7}).commit();
+            CommandResult.runCommand(List.of("backup", "create"), "--to", backup, "--store", store, "misspelled")
+                    .assertExitCode(1);
+            CommandResult.runCommand(List.of("backup", "create"), "--to", backup, "--store", store, "acme")
+                    .assertExitCode(0);
+        }
+
+        try (SecuredCluster cluster = new SecuredCluster(directory)) {
+            List<String> restore = List.of(
+                    "backup",
+                    "restore",
+                    "--from=" + backup,
+                    "--endpoints=" + cluster.getAddress(),
+                    "--cacert=" + cluster.secrets.getCaFile());
+            Path tenantToken = cluster.createToken("tenant", "admin", "--database=acme");
+            assertThat(CommandResult.runCommand(restore, "--token-file", tenantToken)
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("on all databases");
+            CommandResult.runCommand(restore, "--token-file", cluster.secrets.getAdminTokenFile())
+                    .assertExitCode(0);
+            try (VarveClient client = cluster.openClient(tenantToken)) {
+                assertThat(client.getDatabase("acme").getSnapshot().readBlock("events", 1))
+                        .containsExactly(7);
+            }
+        }
+    }
+}

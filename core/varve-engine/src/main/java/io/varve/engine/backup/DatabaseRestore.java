@@ -1,0 +1,140 @@
+package io.varve.engine.backup;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import io.varve.engine.catalog.DatabaseExport;
+import io.varve.engine.format.BackupFooter;
+import io.varve.engine.format.BackupPage;
+import io.varve.engine.index.IndexCache;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.RestorePage;
+import io.varve.protocol.v1.TableChange;
+import io.varve.storage.ObjectStore;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one database to a running cluster, from its own backup or from that of its cluster. Confined to one event loop. */
+public final class DatabaseRestore {
+    /** Delivers the pages to the leader of the new database. */
+    public interface PageSender {
+        /** Returns the index of the page that the leader needs next. {@code sourceDatabase} is the name in the backup. */
+        CompletableFuture<Integer> sendPage(String sourceDatabase, RestorePage page);
+    }
+
+    private final StoreClient store;
+    private final BackupFooter backup;
+    private final String database;
+    private final PageSender sender;
+    private final BackupProgress progress;
+    private int visitedPageCount;
+    private int nextPageIndex;
+
+    private DatabaseRestore(
+            StoreClient store, BackupFooter backup, String database, PageSender sender, BackupProgress progress) {
+        this.store = store;
+        this.backup = backup;
+        this.database = database;
+        this.sender = sender;
+        this.progress = progress;
+    }
+
+    /** Restores {@code database}, which may be null for a backup of one database. A second call resumes an interrupted one. */
+    public static CompletableFuture<BackupReport> restoreDatabase(
+            ObjectStore backupStore,
+            @Nullable String database,
+            PageSender sender,
+            Environment environment,
+            BackupProgress progress) {
+        return BackupHead.readPublished(backupStore, environment).thenCompose(head -> {
+            String storedName = head.footer().getDatabase();
+            String name = Objects.requireNonNullElse(database, storedName);
+            checkState(
+                    !name.isEmpty(),
+                    "The backup holds a whole cluster: name one of its databases, or an empty store with --store");
+            checkState(
+                    storedName.isEmpty() || storedName.equals(name),
+                    "The backup holds only database '%s', and not '%s'",
+                    storedName,
+                    name);
+            StoreClient store = new StoreClient(backupStore, head.format(), environment);
+            return completedFuture(new DatabaseRestore(store, head.footer(), name, sender, progress))
+                    .thenComposeAsync(DatabaseRestore::sendPages, store.getEventLoop())
+                    .whenComplete((ignored, error) -> store.close())
+                    .thenApply(ignored -> progress.toReport(head.footer()));
+        });
+    }
+
+    private CompletableFuture<Void> sendPages() {
+        return (backup.getDatabase().isEmpty() ? sendShardPages() : sendStoredPages())
+                .thenCompose(ignored -> visitPage(() -> completedFuture(BackupPage.getDefaultInstance())));
+    }
+
+    private CompletableFuture<Void> sendShardPages() {
+        IndexCache cache = new IndexCache(Transfer.INDEX_CACHE_BYTES, store.getEnvironment());
+        return ShardImage.readBackup(
+                        store, cache, Requests.getShard(database, backup.getShardCount()), backup.getPublishedRun())
+                .thenApply(image -> new PageReader(image, database))
+                .thenCompose(reader -> reader.visitPages(1, page -> visitPage(() -> reader.addBlocks(page))));
+    }
+
+    private CompletableFuture<Void> sendStoredPages() {
+        return Futures.runConcurrently(
+                backup.getPageKeysList(),
+                1,
+                key -> visitPage(() -> ObjectContent.readObject(store, key)
+                        .thenApply(content -> ObjectFormat.parseMessage(key, content.footer(), BackupPage.parser()))),
+                store.getEventLoop());
+    }
+
+    private CompletableFuture<Void> visitPage(Supplier<CompletableFuture<BackupPage>> reader) {
+        int index = visitedPageCount++;
+        if (index < nextPageIndex) {
+            progress.recordReuse();
+            return completedFuture(null);
+        }
+        return reader.get()
+                .thenCompose(page -> sender.sendPage(database, encodePage(index, page))
+                        .thenAcceptAsync(
+                                nextIndex -> {
+                                    nextPageIndex = nextIndex;
+                                    progress.recordCopy(page.getSerializedSize());
+                                },
+                                store.getEventLoop()));
+    }
+
+    /** Only the last page is empty. */
+    private RestorePage encodePage(int index, BackupPage page) {
+        ByteString entries = page.toBuilder().clearBlocks().build().toByteString();
+        RestorePage.Builder request = RestorePage.newBuilder()
+                .setBackupId(Hashing.xxh3_64()
+                        .hashStream()
+                        .putLong(store.getFormat().clusterId())
+                        .putLong(backup.getStartTimeMs())
+                        .putString(backup.getDatabase())
+                        .putString(database)
+                        .getAsLong())
+                .setIndex(index)
+                .setIsLast(entries.isEmpty())
+                .setEntries(entries)
+                .setEntriesChecksum(ObjectFormat.computeChecksum(entries));
+        TableChange.Builder change = request.addChangesBuilder().setTable("blocks");
+        for (LocatedBlock block : DatabaseExport.decodeBlocks(page)) {
+            change.addAddedBlocks(NewBlock.newBuilder()
+                    .setData(page.getBlocks(change.getAddedBlocksCount()))
+                    .setContentHash(block.getBlock().getContentHash())
+                    .setUncompressedSize(block.getBlock().getUncompressedSize()));
+        }
+        return request.build();
+    }
+}

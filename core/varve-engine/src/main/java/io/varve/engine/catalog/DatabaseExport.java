@@ -1,0 +1,161 @@
+package io.varve.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import io.varve.engine.block.Relocations;
+import io.varve.engine.format.BackupPage;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.KeyEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Keys;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.protocol.v1.BlockLocation;
+import io.varve.protocol.v1.LocatedBlock;
+import io.varve.protocol.v1.Manifest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the index entries of one database as pages for {@link DatabaseImport}. */
+public final class DatabaseExport {
+    /** The order is part of the backup format. */
+    static final ImmutableList<Family> FAMILIES = ImmutableList.<Family>builder()
+            .add(Family.DATABASES, Family.IDEMPOTENCY_KEYS)
+            .addAll(GarbageScan.ALL_FAMILIES)
+            .build();
+
+    // Each of these sizes has weight 1, which is the mean weight of a page.
+    private static final double PAGE_ENTRY_BYTES = 64 << 10;
+    private static final double PAGE_STORED_BYTES = 4 << 20;
+    private static final double PAGE_UNCOMPRESSED_BYTES = 128 << 20;
+    private static final double MAX_PAGE_WEIGHT = 3;
+
+    private DatabaseExport() {}
+
+    /**
+     * Returns the page after the entry {@code previous}, or the first. It is empty at the end. The hash of a key decides whether
+     * a page ends there, so a change leaves the pages elsewhere in the family as they were.
+     */
+    public static BackupPage readPage(IndexView view, String name, BackupPage.@Nullable Entry previous) {
+        Databases.getDatabase(view, name);
+        byte[] databaseKey = Keys.encode(name);
+        BackupPage.Builder page = BackupPage.newBuilder();
+        byte[] startKey = previous == null ? databaseKey : Keys.append(encodeKey(name, previous), "");
+        for (int index = previous == null ? 0 : previous.getFamilyIndex();
+                index < FAMILIES.size() && page.getEntriesCount() == 0;
+                index++) {
+            Cursor cursor = view.scan(FAMILIES.get(index), startKey, Keys.getPrefixEnd(databaseKey));
+            startKey = databaseKey;
+            for (double pageWeight = 0; pageWeight < MAX_PAGE_WEIGHT && cursor.next(); ) {
+                byte[] key = cursor.getKey();
+                ByteString value = exportValue(view, FAMILIES.get(index), key, cursor.getValue());
+                if (value == null) {
+                    continue;
+                }
+                BackupPage.Entry entry = BackupPage.Entry.newBuilder()
+                        .setFamilyIndex(index)
+                        .setKeySuffix(ByteString.copyFrom(key).substring(databaseKey.length))
+                        .setValue(value)
+                        .build();
+                page.addEntries(entry);
+                double weight = computeWeight(entry);
+                if ((Hashing.xxh3_64().hashBytesToLong(key) >>> 32) < weight * 0x1p32) {
+                    break;
+                }
+                pageWeight += weight;
+            }
+        }
+        return page.build();
+    }
+
+    /** Returns the blocks of the entries of {@code page}. Their locations have only a size and a checksum. */
+    public static List<LocatedBlock> decodeBlocks(BackupPage page) {
+        return page.getEntriesList().stream()
+                .filter(DatabaseExport::isBlock)
+                .map(DatabaseExport::decodeBlock)
+                .toList();
+    }
+
+    /** Returns the current locations of the blocks of {@code page}. */
+    public static List<BlockLocation> locateBlocks(IndexView view, String name, BackupPage page) {
+        List<byte[]> keys = page.getEntriesList().stream()
+                .filter(DatabaseExport::isBlock)
+                .map(entry -> encodeKey(name, entry))
+                .toList();
+        view.prefetch(
+                keys.stream().<Runnable>map(key -> () -> locateBlock(view, key)).toList());
+        return keys.stream().map(key -> locateBlock(view, key)).toList();
+    }
+
+    private static BlockLocation locateBlock(IndexView view, byte[] key) {
+        return Relocations.relocateBlock(view, requireNonNull(Blocks.findBlock(view, key)))
+                .getLocation();
+    }
+
+    static byte[] encodeKey(String name, BackupPage.Entry entry) {
+        return ByteString.copyFrom(Keys.encode(name))
+                .concat(entry.getKeySuffix())
+                .toByteArray();
+    }
+
+    /** Removes the log positions and object names, which mean nothing in another shard. Returns null to omit the entry. */
+    private static @Nullable ByteString exportValue(IndexView view, Family family, byte[] key, ByteString value) {
+        return switch (family) {
+            case DATABASES -> {
+                DatabaseEntry.Builder database = Databases.DATABASES.parseValue(value).toBuilder()
+                        .clearLogPosition()
+                        .clearImportPosition();
+                if (database.hasPreparedCommit()) {
+                    database.getPreparedCommitBuilder().clearFingerprint();
+                }
+                if (!database.getUsage().getNextCountKey().isEmpty()) {
+                    // That key contains the name, so the count starts again.
+                    database.clearUsage();
+                }
+                yield database.build().toByteString();
+            }
+            case IDEMPOTENCY_KEYS ->
+                ObjectFormat.parseMessage(family.name(), value, KeyEntry.parser())
+                                .hasReceipt()
+                        ? value
+                        : null;
+            case BLOCKS, REMOVED_BLOCKS ->
+                PreparedCommits.isUncommitted(view, key)
+                        ? null
+                        : Blocks.replaceLocation(
+                                family,
+                                value,
+                                Blocks.decodeBlock(family, value).getLocation().toBuilder()
+                                        .clearObject()
+                                        .clearOffset()
+                                        .build());
+            case MANIFESTS -> {
+                // Position zero keeps a message of release 0.1.0 subject to redaction.
+                Manifest manifest = Versions.MANIFESTS.parseValue(value);
+                yield Versions.MANIFESTS.encodeValue(manifest.toBuilder()
+                        .setLogPosition(ErasureMigration.quotesPredicate(view, manifest) ? 0 : 1)
+                        .build());
+            }
+            default -> value;
+        };
+    }
+
+    private static double computeWeight(BackupPage.Entry entry) {
+        LocatedBlock block = isBlock(entry) ? decodeBlock(entry) : LocatedBlock.getDefaultInstance();
+        return entry.getSerializedSize() / PAGE_ENTRY_BYTES
+                + block.getLocation().getSize() / PAGE_STORED_BYTES
+                + block.getBlock().getUncompressedSize() / PAGE_UNCOMPRESSED_BYTES;
+    }
+
+    private static boolean isBlock(BackupPage.Entry entry) {
+        return GarbageScan.BLOCK_FAMILIES.contains(FAMILIES.get(entry.getFamilyIndex()));
+    }
+
+    private static LocatedBlock decodeBlock(BackupPage.Entry entry) {
+        return Blocks.decodeBlock(FAMILIES.get(entry.getFamilyIndex()), entry.getValue());
+    }
+}

@@ -1,0 +1,48 @@
+# Online backup
+
+## Problem
+
+The only consistent copy of a cluster needed every node stopped. While nodes run, a copy of the prefix pairs a root with index files and
+segments that the leader has deleted in between. A restored copy also answered "not committed" for requests that had committed after it.
+
+## Options
+
+These were compared by argument. Only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does a snapshot survive reclamation? | A pin in the leader. A dead backup would hold up erasure, and safety would depend on a lease | No pin. Objects are immutable, so a later snapshot reuses all copies so far. An object that two snapshots lack is a loss |
+| What is copied for a cluster? | Streams. They mix all shards and are trimmed within seconds | Index files, block objects, and the records after the checkpoint. The registry is read from the copied index files, which no merge deletes |
+| What is copied for one database? | The same objects. Packs and index files hold other tenants' data | Pages of its entries with their blocks. A key's hash ends a page, so a change leaves distant pages equal |
+| How does a database enter a running cluster? | Replaying its commits, which cannot reproduce commit times, expired gaps or key digests | The leader writes the entries under the new name, with new block locations and log positions |
+
+The open pack is stored inside the shard's snapshot. Under its own key, the next run would reuse the short copy for the finished pack.
+A page key ends in its run, because equal content can return, and a late delete must not hit it (R2).
+
+## The change to R8
+
+A missing ledger entry proved that a request never ran. After a restore it does not: the request may have run in the source. Raising the ledger
+horizon would be safe, but would discard the outcomes that the backup has, and for one database would affect all tenants of its shard. So
+a separate restore horizon turns only a *miss* into an uncertain outcome, and only for the restored data. A later request pays one lookup of a
+resident counter. Open transactions are left out of a backup, since their expiry would claim that they never committed.
+
+The horizon compares two clocks, so this is the one place where a wrong clock can give a wrong answer: an id from a clock that is ahead by more
+than the outage looks new. The restored data still applies it at most once. Removing that limit needs a cluster id in each request id.
+
+## What failed
+
+Seals of format version 1 were first read like block objects, whose reader treats a seal as an absent copy. The backup of a migrated store failed.
+
+## Measured
+
+One run on a busy shared machine, so the times are only indications. Three nodes with TLS and 8 shards took 800 commits/s on 200
+databases with 5 s of retention, while another database ran imports, deletes and expiries in a loop.
+
+| Step | Result |
+|---|---|
+| Cluster backup after a kill | Reused 25 objects, copied 96 (88 MB) in 4 s |
+| Four further runs | 42 to 96 MB each. The final backup had 156 MB |
+| Four backups of the looping database | 8 to 15 MB each, of up to 21 MB |
+| Restore of the cluster | 1 s, and `fsck` had no finding in 39,794 blocks |
+
+The effect on commit latency was not measured.
