@@ -66,6 +66,7 @@ class ExitCodeTest extends TableCommandTestBase {
 
     private int databaseCount;
 
+    @Tag("slow")
     @Test
     void exitCodesOfDeleteAreTrue() throws IOException {
         checkCommand("delete DB t --where=id=1", Identity.REQUEST_ID, List.of(Fault.LOST_REPLY));

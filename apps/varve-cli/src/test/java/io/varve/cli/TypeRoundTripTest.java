@@ -36,6 +36,7 @@ class TypeRoundTripTest extends TableCommandTestBase {
         checkRoundTrips(seed);
     }
 
+    @Tag("slow")
     @ParameterizedTest
     @ValueSource(strings = {"parquet", "arrow"})
     void keepsNestedValuesInOrderAcrossBlocksAndRewrites(String format) {

@@ -27,6 +27,7 @@ class BenchCommandTest {
     private final StringWriter output = new StringWriter();
     private final StringWriter errors = new StringWriter();
 
+    @Tag("slow")
     @Test
     void measuresAndVerifiesFleetOnItsOwnCluster() throws IOException {
         Report report = runBench(
@@ -97,6 +98,7 @@ class BenchCommandTest {
                 .containsPattern("\"removal_p50_ms\":[0-9]");
     }
 
+    @Tag("slow")
     @Test
     void measuresReadsAndScans() throws IOException {
         Report report = runBench(

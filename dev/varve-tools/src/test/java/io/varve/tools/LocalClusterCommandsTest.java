@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +26,7 @@ class LocalClusterCommandsTest {
     @TempDir
     Path directory;
 
+    @Tag("slow")
     @Test
     void demoVerifiesEveryCommit() {
         JsonNode report = CommandResult.runCommand(JSON, "demo").parseJson(0);
@@ -62,6 +64,7 @@ class LocalClusterCommandsTest {
         }
     }
 
+    @Tag("slow")
     @Test
     void childrenExitWhenParentIsKilled() {
         try (JavaProcess parent = createUpCommand(allocateBasePort()).piped().start()) {

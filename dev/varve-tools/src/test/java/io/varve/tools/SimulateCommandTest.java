@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cli.CommandResult;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulateCommandTest {
     private static final List<String> SIMULATE = List.of("simulate", "--output", "json");
 
+    @Tag("slow")
     @Test
     void tracingReplaysTheSameRun() {
         CommandResult plain = CommandResult.runCommand(SIMULATE, "--seeds", "1..1");

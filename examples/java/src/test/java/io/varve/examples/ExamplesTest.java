@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +24,7 @@ class ExamplesTest {
     @TempDir
     private Path directory;
 
+    @Tag("slow")
     @Test
     void killedWorkerCommitsEachJobOnce() throws IOException, InterruptedException {
         try (ObjectStore store = openCustomStore();

@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -108,6 +109,7 @@ class NodeMonitorTest {
                 .isEqualTo("[+] membership ok\n[+] store ok\n[+] latency ok\n[+] placement ok\nok\n");
     }
 
+    @Tag("slow")
     @Test
     void storeOutageFailsReadinessButNotLiveness() throws Exception {
         NodeServer node = cluster.startNode(EngineOptions.DEFAULT.withSweepInterval(Duration.ofHours(1)));

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.logging.LogType;
 
+@Tag("slow")
 class StatusPageTest {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
     private static final String NAME = "acme/" + MARKUP;

@@ -29,6 +29,7 @@ class FailoverTest extends ClusterFixture {
         assertThat(database.getSnapshot().getVersion()).isEqualTo(2);
     }
 
+    @Tag("slow")
     @Test
     void rerunOfDeadWorkersKeyedJobMakesNoSecondVersion() {
         startCluster(createConfig());
@@ -47,6 +48,7 @@ class FailoverTest extends ClusterFixture {
         assertThat(database.getSnapshot().getVersion()).isEqualTo(1);
     }
 
+    @Tag("slow")
     @Test
     void staleExpectedVersionIsRefusedByNewLeader() {
         startCluster(createConfig());

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A follower loses a reply and is paused for 30 s, while its database takes 2,000 commits/s. */
+@Tag("slow")
 class PausedFollowerTest extends ClusterFixture {
     private static final int COMMITS_PER_SECOND = 2000;
     private static final int PAUSE_SECONDS = 30;

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,7 @@ class WorkloadTest {
         public void close() {}
     };
 
+    @Tag("slow")
     @ParameterizedTest
     @EnumSource(Mix.class)
     void faultFreeNodeHasNoViolation(Mix mix) {
@@ -57,6 +59,7 @@ class WorkloadTest {
         assertThat(report.rejectedCount()).isPositive();
     }
 
+    @Tag("slow")
     @Test
     void historyDependsOnlyOnSeed() {
         assertThat(recordHistory(Mix.ALL, 2).getCalls())
