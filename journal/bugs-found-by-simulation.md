@@ -100,3 +100,13 @@ The next 100,000 seeds had no such timeout, but one of another kind. In seed 496
 median read latency about 10 s. Its reads of `root` are a quarter of that median apart, so 20 s after the faults a request for the
 latest version still waited 2.5 s, and so few reads hardly changed the median. The medians that set timers are now at most
 16 times the latest sample.
+
+## An uncertain outcome before the timeout
+
+A call that is only ever shed ends before its timeout, so that no last attempt leaves its outcome uncertain. In seed 2362, the only
+failure of seeds 1 to 3,000, a restore with a saved request id ended so without one attempt. An earlier process may have sent
+that id, so the outcome was uncertain anyway, and the early end only discarded time in which the call could have succeeded.
+The comparison with an existing commit and a commit after an uncertain attempt had the same defect.
+
+Now a call ends early only if non-admission or a resolve makes its outcome certain. Resolving every shed call was not tried:
+it would also cancel the request id of a transaction that can still commit its staged blocks.

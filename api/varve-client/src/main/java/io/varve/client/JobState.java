@@ -122,7 +122,7 @@ final class JobState {
 
     /** Sends {@code request} as an attempt of the job's mutation. The response's outcome class covers earlier attempts. */
     CompletableFuture<Response> sendAttempt(CompositeOperation operation, Request.Builder request) {
-        boolean hasCallerId = isIdSaved || !request.getRequestId().isEmpty();
+        boolean hasCallerId = isIdSaved || !request.getRequestId().isEmpty() || hasUncertainAttempt();
         request.setRequestId(selectRequestId(request)).setIdempotencyKey(selectIdempotencyKey(request));
         boolean hasLogPosition = beginAttempt(request);
         return operation.sendMutation(request, hasCallerId, hasLogPosition).thenApply(this::recordAttempt);
@@ -161,6 +161,11 @@ final class JobState {
             resolve.getResolveBuilder().setExemptOwner(hasUnrecordedAttempt ? "" : exemptOwner);
         }
         return operation.sendMutation(resolve).thenApply(resolution -> recordResolution(failure, resolution));
+    }
+
+    /** After an uncertain attempt, as with a caller's id, the non-admission of the next attempt proves nothing. */
+    private synchronized boolean hasUncertainAttempt() {
+        return hasUncertainAttempt;
     }
 
     /** Returns whether {@code request} got a log position. */

@@ -4,15 +4,22 @@ import static io.varve.client.ScriptedCluster.LEADER;
 import static io.varve.client.ScriptedCluster.STANDBY;
 import static io.varve.client.ScriptedCluster.newFailure;
 import static io.varve.client.ScriptedCluster.newReceipt;
+import static io.varve.protocol.v1.Request.OperationCase.BEGIN_TRANSACTION;
 import static io.varve.protocol.v1.Request.OperationCase.COMMIT;
 import static io.varve.protocol.v1.Request.OperationCase.GET_CLUSTER_STATUS;
+import static io.varve.protocol.v1.Request.OperationCase.RESOLVE;
+import static io.varve.protocol.v1.Request.OperationCase.RESTORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.ScriptedCluster.Attempt;
 import io.varve.protocol.Failures;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeReport;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The number of times that a client sends blocks over a busy or broken link. All times are virtual. */
 class SaturationTest {
     private static final int COMMIT_COUNT = 400;
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final VirtualEnvironment environment = cluster.environment;
@@ -124,6 +132,48 @@ class SaturationTest {
         assertThat(commit).isCompletedExceptionally();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shedRestoreWithIdentityIsResentUntilItsTimeout(boolean hasKey) {
+        cluster.respond(RESTORE, Failures.newOverloadResponse("Overloaded"));
+        RestoreBuilder restore = hasKey
+                ? database.newRestore(1).idempotencyKey("job")
+                : database.newRestore(1)
+                        .requestId(RequestId.generate(environment.currentTimeMillis(), environment.getRandom()));
+
+        assertSucceedsIfOverloadEndsBeforeTimeout(restore.commitAsync(), RESTORE);
+    }
+
+    @Test
+    void shedComparisonWithExistingCommitIsResentUntilItsTimeout() {
+        cluster.respond(COMMIT, newFailure(FailureCode.VERSION_CONFLICT), Failures.newOverloadResponse("Overloaded"));
+        cluster.respond(
+                RESOLVE,
+                Response.newBuilder()
+                        .setOutcome(OutcomeReport.newBuilder().setResponse(newReceipt(1)))
+                        .build());
+
+        assertSucceedsIfOverloadEndsBeforeTimeout(
+                database.newCommit().idempotencyKey("job").commitAsync(), COMMIT);
+    }
+
+    @Test
+    void shedCommitAfterUncertainAttemptIsResentUntilItsTimeout() {
+        cluster.script(BEGIN_TRANSACTION, attempt -> {
+            Response.Builder response = Response.newBuilder();
+            response.getTransactionBuilder()
+                    .setId(attempt.request().getRequestId())
+                    .setOwner(attempt.request().getRequestId())
+                    .setLeaseMs(3_600_000);
+            cluster.reply(attempt, response.build());
+        });
+        Transaction transaction = environment.await(database.beginTransactionAsync());
+        assertThat(cluster.awaitFailure(transaction.commitAsync())).isInstanceOf(UncertainOutcomeException.class);
+        cluster.respond(COMMIT, Failures.newOverloadResponse("Overloaded"));
+
+        assertSucceedsIfOverloadEndsBeforeTimeout(transaction.commitAsync(), COMMIT);
+    }
+
     @Test
     void limitRecoversWithinFewRoundTripsOfLastRefusal() {
         cluster.respond(COMMIT, Failures.newOverloadResponse("Overloaded"));
@@ -218,5 +268,13 @@ class SaturationTest {
                 .mapToObj(index ->
                         database.newCommit().addBlock("events", content).commitAsync())
                 .toList());
+    }
+
+    private void assertSucceedsIfOverloadEndsBeforeTimeout(
+            CompletableFuture<CommitResult> call, Request.OperationCase operation) {
+        environment.runFor(DEFAULT_TIMEOUT.minusSeconds(2));
+        cluster.respond(operation, newReceipt(1));
+
+        assertThat(environment.await(call).version()).isOne();
     }
 }

@@ -2,6 +2,7 @@ package io.varve.client.internal.call;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.client.internal.call.OutcomeClassifier.Verdict;
+import io.varve.client.internal.call.RetryLoop.ShedPolicy;
 import io.varve.client.internal.flow.DeadlineQueue;
 import io.varve.client.internal.flow.Waiter;
 import io.varve.protocol.Failures;
@@ -61,7 +62,7 @@ public final class MutationOperation implements Operation, Waiter {
             startDeadlineTimer();
             operations.fetchLogPosition(request.getDatabase()).thenAccept(this::handleLogPosition);
         } else if (context.router().hasConnected()) {
-            runStep(request, this::handleStepResponse);
+            sendMutation();
         } else {
             startDeadlineTimer();
             operations.discoverCluster().thenAccept(this::handleDiscovery);
@@ -80,7 +81,7 @@ public final class MutationOperation implements Operation, Waiter {
 
     private void handleDiscovery(Response status) {
         if (context.router().hasConnected()) {
-            runStep(request, this::handleStepResponse);
+            sendMutation();
         } else if (OutcomeClassifier.isTransient(status.getFailure().getCode())
                 && !response.isDone()
                 && context.deadlines().getTimeNanos() < context.applyConnectTimeout(deadlineNanos)) {
@@ -113,7 +114,7 @@ public final class MutationOperation implements Operation, Waiter {
         request = request.toBuilder()
                 .setLogPosition(position.getLogStatus().getLogPosition())
                 .build();
-        runStep(request, this::handleStepResponse);
+        sendMutation();
     }
 
     private void handleStepResponse(Response lastResponse, boolean hasUncertainAttempt) {
@@ -153,7 +154,7 @@ public final class MutationOperation implements Operation, Waiter {
             complete(rejection);
             return;
         }
-        runStep(resolve, starter, (resolution, hasUncertainAttempt) -> {
+        runStep(resolve, ShedPolicy.END_AT_DEADLINE, starter, (resolution, hasUncertainAttempt) -> {
             Failure failure = OutcomeClassifier.applyResolution(rejection.getFailure(), resolution);
             if (failure.hasExistingCommit() && rejection.getFailure().getOutcomeClass() != OutcomeClass.INVALID) {
                 compareWithCommit();
@@ -165,7 +166,7 @@ public final class MutationOperation implements Operation, Waiter {
 
     /** Only the leader can compare the content (R10, step 1). */
     private void compareWithCommit() {
-        runStep(request, (comparison, hasUncertainAttempt) -> {
+        runStep(request, ShedPolicy.END_AT_DEADLINE, RetryLoop::start, (comparison, hasUncertainAttempt) -> {
             if (!comparison.hasFailure() || Failures.hasCode(comparison, FailureCode.ALREADY_COMMITTED)) {
                 complete(comparison);
             } else {
@@ -174,14 +175,24 @@ public final class MutationOperation implements Operation, Waiter {
         });
     }
 
-    private void runStep(Request stepRequest, BiConsumer<Response, Boolean> handler) {
-        runStep(stepRequest, RetryLoop::start, handler);
+    private void sendMutation() {
+        runStep(request, selectShedPolicy(), RetryLoop::start, this::handleStepResponse);
     }
 
-    private void runStep(Request stepRequest, Consumer<RetryLoop> starter, BiConsumer<Response, Boolean> handler) {
-        // With a key or a caller's id, an eviction would be uncertain (R11).
-        RetryLoop step =
-                new RetryLoop(context, stepRequest, deadlineNanos, !hasKey && !hasCallerId && isSingleCommit());
+    private ShedPolicy selectShedPolicy() {
+        if (hasKey || hasCallerId) {
+            // Only a resolve makes an early end certain (R11), and only a single commit is resolved after a shed.
+            return isSingleCommit() ? ShedPolicy.END_BEFORE_DEADLINE : ShedPolicy.END_AT_DEADLINE;
+        }
+        return isSingleCommit() ? ShedPolicy.EVICTABLE : ShedPolicy.END_BEFORE_DEADLINE;
+    }
+
+    private void runStep(
+            Request stepRequest,
+            ShedPolicy shedPolicy,
+            Consumer<RetryLoop> starter,
+            BiConsumer<Response, Boolean> handler) {
+        RetryLoop step = new RetryLoop(context, stepRequest, deadlineNanos, shedPolicy);
         String reason;
         synchronized (this) {
             cancelTimer();

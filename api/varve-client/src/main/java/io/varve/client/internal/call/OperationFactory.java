@@ -60,7 +60,7 @@ public final class OperationFactory {
     }
 
     public Operation startRead(Request request) {
-        RetryLoop retryLoop = new RetryLoop(context, request, context.computeDeadline(), false);
+        RetryLoop retryLoop = new RetryLoop(context, request);
         Response localFailure = admitCall(request, retryLoop.getResponse());
         if (localFailure == null) {
             retryLoop.start();
@@ -136,7 +136,7 @@ public final class OperationFactory {
     }
 
     private CompletableFuture<Response> sendWithRetries(Request request) {
-        RetryLoop retryLoop = new RetryLoop(context, request, context.computeDeadline(), false);
+        RetryLoop retryLoop = new RetryLoop(context, request);
         retryLoop.start();
         return retryLoop.getResponse();
     }
@@ -164,7 +164,7 @@ public final class OperationFactory {
             if (discovery != null && !discovery.getResponse().isDone()) {
                 return discovery.getResponse();
             }
-            retryLoop = new RetryLoop(context, Router.STATUS_REQUEST, context.computeDeadline(), false);
+            retryLoop = new RetryLoop(context, Router.STATUS_REQUEST);
             discovery = retryLoop;
         }
         retryLoop.start();

@@ -25,10 +25,18 @@ final class RetryLoop implements Operation, Window.Sender {
 
     private static final int MAX_INTERNAL_FAILURES = 5;
 
+    /** When a request that was only ever shed ends. Ending before the deadline must not make the outcome uncertain (R11). */
+    enum ShedPolicy {
+        END_AT_DEADLINE,
+        END_BEFORE_DEADLINE,
+        /** Like {@link #END_BEFORE_DEADLINE}, and also when a newer call needs its memory. */
+        EVICTABLE
+    }
+
     private final CallContext context;
     private final Request request;
     private final long deadlineNanos;
-    private final boolean isEvictable;
+    private final ShedPolicy shedPolicy;
 
     private final CompletableFuture<Response> response = new CompletableFuture<>();
 
@@ -68,11 +76,15 @@ final class RetryLoop implements Operation, Window.Sender {
     @GuardedBy("this")
     private int internalFailureCount;
 
-    RetryLoop(CallContext context, Request request, long deadlineNanos, boolean isEvictable) {
+    RetryLoop(CallContext context, Request request) {
+        this(context, request, context.computeDeadline(), ShedPolicy.END_AT_DEADLINE);
+    }
+
+    RetryLoop(CallContext context, Request request, long deadlineNanos, ShedPolicy shedPolicy) {
         this.context = context;
         this.request = request;
         this.deadlineNanos = deadlineNanos;
-        this.isEvictable = isEvictable;
+        this.shedPolicy = shedPolicy;
 
         scheduler = new AttemptScheduler(context, request, deadlineNanos, this);
     }
@@ -84,7 +96,7 @@ final class RetryLoop implements Operation, Window.Sender {
 
     @Override
     public boolean isEvictable() {
-        return isEvictable;
+        return shedPolicy == ShedPolicy.EVICTABLE;
     }
 
     /** Returns whether any attempt lacks proof of non-admission. No attempt starts after the response is complete. */
@@ -167,7 +179,10 @@ final class RetryLoop implements Operation, Window.Sender {
         if (hasUncertainAttempt()) {
             return deadlineNanos;
         }
-        return Math.min(context.applyConnectTimeout(deadlineNanos), scheduler.computeSendDeadline());
+        long endNanos = context.applyConnectTimeout(deadlineNanos);
+        return shedPolicy == ShedPolicy.END_AT_DEADLINE
+                ? endNanos
+                : Math.min(endNanos, scheduler.computeSendDeadline());
     }
 
     @GuardedBy("this")
