@@ -16,6 +16,8 @@ import io.varve.storage.PartitionedObjectStore;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -56,6 +58,14 @@ public final class NodeCommand implements Callable<Integer> {
             description =
                     "The object store: s3://BUCKET/PREFIX, azure://ACCOUNT/CONTAINER/PREFIX or file:///DIRECTORY.")
     private String storeUri = "";
+
+    @Option(
+            names = "--log-store",
+            paramLabel = "URI",
+            split = ",",
+            description =
+                    "A single-zone store for the log. Give three, the nearest first. Default: the log is in --store.")
+    private List<String> logStoreUris = new ArrayList<>();
 
     @Option(
             names = "--listen",
@@ -169,11 +179,10 @@ public final class NodeCommand implements Callable<Integer> {
         try (AsyncLog log = AsyncLog.installAtRoot();
                 ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
             Startup.awaitResult(PartitionedObjectStore.checkNotPartition(store));
+            NodeOptions options = buildOptions();
+            LogStoreCheck.checkLogStores(storeUri, store, logStoreUris);
             NodeServer server = NodeServer.start(
-                    store,
-                    NodeAddresses.resolve(listen, httpListen, advertise),
-                    security.buildConfig(),
-                    buildOptions());
+                    store, NodeAddresses.resolve(listen, httpListen, advertise), security.buildConfig(), options);
             Runnable shutdown = () -> {
                 server.close();
                 // The JVM halts when this hook returns.
@@ -201,6 +210,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .engineOptions(EngineOptions.DEFAULT
                         .withLedgerRetention(ledgerRetention)
                         .withWritePolicy(writePolicy)
+                        .withLogStores(logStoreUris)
                         .withInlineCommitBytes(inlineCommitBytes)
                         .withCheckpointInterval(checkpointInterval)
                         .withSweepInterval(sweepInterval));

@@ -8,6 +8,7 @@ import io.varve.engine.index.IndexCache;
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.store.ZoneOpener;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestValidator;
@@ -61,7 +62,7 @@ public final class Node implements RequestHandler, MonitoredNode {
         id = HexFormat.of().toHexDigits(environment.getRandom().nextLong());
         loop = new ControlLoop(environment, runtime.controlLoop(), runtime.controlTransport());
         TimedStore timedStore = new TimedStore(runtime.store(), loop);
-        store = new StoreClient(timedStore, identity.format(), environment);
+        store = new StoreClient(timedStore, identity.format(), environment, ZoneOpener.forStore(runtime.store()));
         ShardContext context = new ShardContext(
                 store,
                 new IndexCache(options.indexCacheBytes(), environment),

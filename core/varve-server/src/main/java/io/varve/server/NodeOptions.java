@@ -49,6 +49,18 @@ public record NodeOptions(
         return LongMath.saturatedMultiply(4, pendingRequestBytes);
     }
 
+    public NodeOptions withEngineOptions(EngineOptions value) {
+        return new NodeOptions(
+                shardCount,
+                value,
+                indexCacheBytes,
+                blockCacheBytes,
+                pendingRequestBytes,
+                failureTimeout,
+                placementOptions,
+                storeUri);
+    }
+
     public static Builder builder() {
         return new Builder();
     }

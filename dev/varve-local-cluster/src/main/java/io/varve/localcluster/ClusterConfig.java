@@ -2,6 +2,7 @@ package io.varve.localcluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.engine.stream.StreamZones;
 import io.varve.simulator.LatencyProfile;
 import java.net.URI;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ public final class ClusterConfig {
 
     final Path directory;
     int nodeCount = 3;
+    int logZoneCount;
 
     @Nullable
     Integer shardCount;
@@ -35,6 +37,9 @@ public final class ClusterConfig {
     IntFunction<List<String>> nodeLauncher = index -> List.of();
     List<String> simulatorArguments = List.of();
 
+    /** With equal seeds, the zones would be slow for the same segments. */
+    IntFunction<List<String>> zoneArguments = index -> List.of("--seed=" + index);
+
     /** {@code directory} receives logs, pid files and a durable store. The cluster never deletes it. */
     public ClusterConfig(Path directory) {
         this.directory = directory.toAbsolutePath();
@@ -44,6 +49,17 @@ public final class ClusterConfig {
         checkArgument(
                 value >= 1 && value <= MAX_NODE_COUNT, "Node count is %s; expected 1 to %s", value, MAX_NODE_COUNT);
         nodeCount = value;
+        return this;
+    }
+
+    /** With 3, the nodes write their log to that many further simulators, on the ports below the main one's. */
+    public ClusterConfig logZoneCount(int value) {
+        checkArgument(
+                value == 0 || value == StreamZones.ZONE_COUNT,
+                "Log zone count is %s; expected 0 or %s",
+                value,
+                StreamZones.ZONE_COUNT);
+        logZoneCount = value;
         return this;
     }
 
@@ -111,6 +127,12 @@ public final class ClusterConfig {
     /** Maps the index of a node to the words that precede its command line, such as {@code taskset --cpu-list 0}. */
     public ClusterConfig nodeLauncher(IntFunction<List<String>> value) {
         nodeLauncher = value;
+        return this;
+    }
+
+    /** Maps the index of a log zone to its simulator's arguments, which should include a seed of its own. */
+    public ClusterConfig zoneArguments(IntFunction<List<String>> value) {
+        zoneArguments = value;
         return this;
     }
 

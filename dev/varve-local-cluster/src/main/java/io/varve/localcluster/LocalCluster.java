@@ -1,7 +1,9 @@
 package io.varve.localcluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.varve.engine.stream.StreamZones;
 import io.varve.node.NodeCommand;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
@@ -13,6 +15,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ShardDescriptor;
 import io.varve.server.NodeAddresses;
+import io.varve.simulator.LatencyProfile;
 import io.varve.simulator.SimulatorControl;
 import io.varve.simulator.StoreSimulatorCommand;
 import io.varve.storage.ObjectStore;
@@ -48,6 +51,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Transport transport;
     private final @Nullable LocalSecrets secrets;
     private final List<ServerProcess> nodes = new CopyOnWriteArrayList<>();
+    private final List<LogZone> logZones = new CopyOnWriteArrayList<>();
     private final List<JavaProcess> workers = new CopyOnWriteArrayList<>();
     private final Map<String, String> httpAddresses = new ConcurrentHashMap<>();
     private final @Nullable ServerProcess simulator;
@@ -60,7 +64,7 @@ public final class LocalCluster implements AutoCloseable {
         if (config.externalStore == null) {
             int port = selectPort(config, -1);
             storeUri = SimulatedStore.createUri(port);
-            simulator = startSimulator(config, port);
+            simulator = startSimulator(config, "store", port, config.profile, config.simulatorArguments);
         } else {
             storeUri = config.externalStore;
             simulator = null;
@@ -69,6 +73,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns once placement has settled. A failed start leaves no process running. */
     public static LocalCluster start(ClusterConfig config) {
+        checkArgument(
+                config.logZoneCount == 0 || config.externalStore == null,
+                "--log-zones starts simulators, so it cannot be used with --store");
         Path directory = createDirectory(config.directory);
         checkState(
                 PidFile.findRunning(directory).isEmpty(),
@@ -78,6 +85,7 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(config, directory);
         try {
             if (cluster.simulator != null) {
+                cluster.startLogZones(config);
                 cluster.simulator.waitUntilListening();
             }
             for (int index = 0; index < config.nodeCount; index++) {
@@ -120,6 +128,10 @@ public final class LocalCluster implements AutoCloseable {
             throw new IllegalStateException("The cluster has no simulator; its store is " + storeUri);
         }
         return simulator;
+    }
+
+    public List<LogZone> getLogZones() {
+        return List.copyOf(logZones);
     }
 
     public SimulatorControl getSimulatorControl() {
@@ -195,6 +207,7 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         workers.forEach(JavaProcess::kill);
         nodes.forEach(node -> node.getProcess().kill());
+        logZones.forEach(zone -> zone.server().getProcess().kill());
         if (simulator != null) {
             simulator.getProcess().kill();
         }
@@ -218,14 +231,32 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().filter(ServerProcess::isRunning).toList();
     }
 
-    private ServerProcess startSimulator(ClusterConfig config, int port) {
-        String name = "store-simulator";
+    /** Also starts the zones of an earlier run in this directory, because they hold the end of its log. */
+    private void startLogZones(ClusterConfig config) {
+        for (int index = 0; index < StreamZones.ZONE_COUNT; index++) {
+            String name = "zone-" + index;
+            if (index < config.logZoneCount || Files.isDirectory(directory.resolve(name))) {
+                int port = selectPort(config, -2 - index);
+                logZones.add(new LogZone(
+                        startSimulator(config, name, port, LatencyProfile.EXPRESS, config.zoneArguments.apply(index)),
+                        SimulatedStore.createZoneUri(index, port)));
+                // A reader in this process opens the zones by their URIs.
+                SimulatedStore.setProcessCredentials();
+            }
+        }
+        logZones.forEach(zone -> zone.server().waitUntilListening());
+        logZones.stream().skip(1).forEach(LogZone::addCrossZoneDelay);
+    }
+
+    private ServerProcess startSimulator(
+            ClusterConfig config, String storeName, int port, LatencyProfile profile, List<String> arguments) {
+        String name = storeName + "-simulator";
         JavaCommand command = createCommand(name, StoreSimulatorCommand.class.getName())
-                .addJvmOptions(JvmOptions.readOptions(name))
-                .addArguments(List.of("--profile", config.profile.toString()))
-                .addArguments(config.simulatorArguments);
+                .addJvmOptions(JvmOptions.readOptions("store-simulator"))
+                .addArguments(List.of("--profile", profile.toString()))
+                .addArguments(arguments);
         if (config.isStoreDurable) {
-            command.addArguments(List.of("--dir", directory.resolve("store").toString()));
+            command.addArguments(List.of("--dir", directory.resolve(storeName).toString()));
         }
         return startServer(name, port, command.detached(config.isDetached));
     }
@@ -239,6 +270,10 @@ public final class LocalCluster implements AutoCloseable {
                 .addArguments(List.of("--store", storeUri.toString()))
                 .addArguments(secrets == null ? List.of() : secrets.getNodeArguments())
                 .addArguments(config.nodeArguments);
+        logZones.stream()
+                .limit(config.logZoneCount)
+                .forEach(zone -> command.addArguments(
+                        List.of("--log-store", zone.storeUri().toString())));
         if (config.shardCount != null) {
             command.addArguments(List.of("--shards", config.shardCount.toString()));
         }

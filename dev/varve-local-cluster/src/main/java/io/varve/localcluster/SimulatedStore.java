@@ -16,6 +16,11 @@ public final class SimulatedStore {
         System.setProperty("aws.secretAccessKey", SECRET_ACCESS_KEY);
     }
 
+    static URI createZoneUri(int index, int port) {
+        return URI.create("s3://varve-log--use1-az%s--x-s3?region=us-east-1&endpoint=http://%s"
+                .formatted(index + 1, Ports.formatAddress(port)));
+    }
+
     static URI createUri(int port) {
         return URI.create(URI_PREFIX + port);
     }

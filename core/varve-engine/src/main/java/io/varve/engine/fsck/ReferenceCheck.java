@@ -304,8 +304,9 @@ final class ReferenceCheck {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Footer> read = SlotCopies.readAnyCopy(
+                store,
                 scanner.getKey(name),
-                key -> store.readFooter(key, FOOTER_SUFFIX_BYTES, Priority.BACKGROUND)
+                (source, key) -> source.readFooter(key, FOOTER_SUFFIX_BYTES, Priority.BACKGROUND)
                         .thenApply(stored -> stored.filter(footer -> footer.type() != ObjectType.SEAL)));
         return confirmDamage(
                 read.thenAccept(footer -> {}), view -> BlockRegistry.isRegistered(view, name), report::addDamage);

@@ -56,9 +56,10 @@ final class StreamCheck {
             if (listing != null) {
                 report.objectCount += listing.getKeyCount();
                 report.objectBytes += listing.getByteCount();
-                report.garbageObjectCount += listing.findGarbage(record).size();
+                report.garbageObjectCount += listing.countGarbage(record);
             }
-            return record.hasEnded()
+            // The zones of an ended stream may have been retired.
+            return record.hasEnded() && !StreamLayout.isZonal(streamId)
                     ? checkSeal(StreamLayout.getCopyKeys(streamId, record.endSlot()))
                     : CompletableFuture.completedFuture(null);
         });

@@ -4,6 +4,7 @@ import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.CopySearch;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.storage.ByteRange;
 import java.nio.ByteBuffer;
@@ -35,8 +36,9 @@ public final class SlotCopies {
             Priority priority,
             BiFunction<String, ByteBuffer, T> decoder) {
         return readAnyCopy(
+                store,
                 key,
-                copyKey -> store.readObject(
+                (source, copyKey) -> source.readObject(
                                 copyKey,
                                 range,
                                 priority,
@@ -44,6 +46,16 @@ public final class SlotCopies {
                                         ? Optional.of(decoder.apply(copyKey, object.bytes()))
                                         : Optional.<T>empty())
                         .thenApply(result -> result.flatMap(Function.identity())));
+    }
+
+    /** Like {@link #readAnyCopy(String, Function)}, and passes {@code reader} the store of each copy, which may be zonal. */
+    public static <T> CompletableFuture<T> readAnyCopy(
+            StoreClient store, String key, BiFunction<StoreClient, String, CompletableFuture<Optional<T>>> reader) {
+        return StreamLayout.parseSlotKey(key)
+                .filter(id -> StreamLayout.isZonal(id.streamId()))
+                .map(id -> CopySearch.findCopy(store, id.streamId(), source -> reader.apply(source, key))
+                        .thenApply(result -> result.orElseThrow(() -> new MissingObjectException(key))))
+                .orElseGet(() -> readAnyCopy(key, copyKey -> reader.apply(store, copyKey)));
     }
 
     /** Returns the first result of {@code reader} for a copy of {@code key}, or fails with {@link MissingObjectException}. */

@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.index.IndexOptions;
 import io.varve.engine.stream.StreamOptions;
+import io.varve.engine.stream.StreamZones;
 import io.varve.engine.stream.WritePolicy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The engine's settings. None of them affects safety.
@@ -16,6 +18,7 @@ import java.util.List;
  * @param checkpointInterval the time between checkpoints of a shard with many new records. Other shards wait longer
  * @param sweepInterval the time between rounds of reclamation
  * @param inlineCommitBytes the most block bytes that one commit may carry in a log segment
+ * @param logStores the URIs of three zonal stores for the log, nearest first, or none to keep it in the main store
  */
 public record EngineOptions(
         Duration ledgerRetention,
@@ -23,49 +26,73 @@ public record EngineOptions(
         Duration sweepInterval,
         int inlineCommitBytes,
         IndexOptions index,
-        WritePolicy writePolicy) {
+        WritePolicy writePolicy,
+        List<String> logStores) {
     public static final EngineOptions DEFAULT = new EngineOptions(
             Duration.ofDays(7),
             Duration.ofSeconds(5),
             Duration.ofSeconds(15),
             1 << 20,
             IndexOptions.DEFAULT,
-            WritePolicy.HEDGED);
+            WritePolicy.HEDGED,
+            List.of());
 
     public EngineOptions {
         checkArgument(ledgerRetention.toMillis() > 0, "Ledger retention %s is below 1 ms", ledgerRetention);
         checkArgument(checkpointInterval.toMillis() > 0, "Checkpoint interval %s is below 1 ms", checkpointInterval);
         checkArgument(sweepInterval.toMillis() > 0, "Sweep interval %s is below 1 ms", sweepInterval);
         checkArgument(inlineCommitBytes >= 0, "Inline commit size %s is negative", inlineCommitBytes);
+        logStores = List.copyOf(logStores);
+        checkArgument(
+                logStores.isEmpty()
+                        || (logStores.size() == StreamZones.ZONE_COUNT
+                                && Set.copyOf(logStores).size() == StreamZones.ZONE_COUNT),
+                "The log stores are %s; expected %s different URIs or none",
+                logStores,
+                StreamZones.ZONE_COUNT);
     }
 
     StreamOptions toStreamOptions() {
         return new StreamOptions(
-                writePolicy, Collections.min(List.of(checkpointInterval, sweepInterval)), sweepInterval);
+                writePolicy,
+                Collections.min(List.of(checkpointInterval, sweepInterval)),
+                sweepInterval,
+                logStores,
+                false);
     }
 
     public EngineOptions withLedgerRetention(Duration value) {
-        return new EngineOptions(value, checkpointInterval, sweepInterval, inlineCommitBytes, index, writePolicy);
+        return new EngineOptions(
+                value, checkpointInterval, sweepInterval, inlineCommitBytes, index, writePolicy, logStores);
     }
 
     public EngineOptions withCheckpointInterval(Duration value) {
-        return new EngineOptions(ledgerRetention, value, sweepInterval, inlineCommitBytes, index, writePolicy);
+        return new EngineOptions(
+                ledgerRetention, value, sweepInterval, inlineCommitBytes, index, writePolicy, logStores);
     }
 
     public EngineOptions withSweepInterval(Duration value) {
-        return new EngineOptions(ledgerRetention, checkpointInterval, value, inlineCommitBytes, index, writePolicy);
+        return new EngineOptions(
+                ledgerRetention, checkpointInterval, value, inlineCommitBytes, index, writePolicy, logStores);
     }
 
     public EngineOptions withInlineCommitBytes(int value) {
-        return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, value, index, writePolicy);
+        return new EngineOptions(
+                ledgerRetention, checkpointInterval, sweepInterval, value, index, writePolicy, logStores);
     }
 
     public EngineOptions withIndex(IndexOptions value) {
         return new EngineOptions(
-                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, value, writePolicy);
+                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, value, writePolicy, logStores);
+    }
+
+    public EngineOptions withLogStores(List<String> value) {
+        return new EngineOptions(
+                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, index, writePolicy, value);
     }
 
     public EngineOptions withWritePolicy(WritePolicy value) {
-        return new EngineOptions(ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, index, value);
+        return new EngineOptions(
+                ledgerRetention, checkpointInterval, sweepInterval, inlineCommitBytes, index, value, logStores);
     }
 }

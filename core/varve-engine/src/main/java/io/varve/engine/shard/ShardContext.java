@@ -4,6 +4,7 @@ import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.identity.StoredRoots;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -21,7 +22,7 @@ public record ShardContext(
         MemoryPool memoryPool,
         Streams streams,
         AtomicLong neighborEndNanos) {
-    /** Creates the context of a process, with its own log stream. */
+    /** Creates the context of a process, with its own log stream. A process with an empty {@code nodeId} only reads. */
     public ShardContext(
             StoreClient store,
             IndexCache indexCache,
@@ -36,7 +37,10 @@ public record ShardContext(
                 nodeId,
                 nodeAddress,
                 memoryPool,
-                new Streams(store, options.toStreamOptions(), new StoredRoots()),
+                new Streams(
+                        store,
+                        nodeId.isEmpty() ? StreamOptions.READ_ONLY : options.toStreamOptions(),
+                        new StoredRoots()),
                 new AtomicLong(store.getEnvironment().nanoTime()));
     }
 

@@ -18,7 +18,8 @@ public enum ObjectType {
     /** Read only: a root of format version 1 whose checkpoint is a slot with several keys. */
     MULTI_KEY_ROOT(9),
     STREAM(10),
-    STREAM_SEGMENT(11);
+    STREAM_SEGMENT(11),
+    STREAM_ZONES(12);
 
     final int code;
 

@@ -1,6 +1,7 @@
 package io.varve.engine.store;
 
 import com.google.common.collect.Lists;
+import io.varve.engine.format.ZonesFooter;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -33,42 +35,57 @@ public final class StoreClient implements AutoCloseable {
     private final DeletePacer deletePacer;
     private final WriteFailures writeFailures;
     private final StoreClock storeClock;
+    private final ZoneRegistry zones;
     private final @Nullable StoreClient parent;
     private volatile boolean isClosed;
 
     public StoreClient(ObjectStore store, ObjectFormat format, Environment environment) {
-        this(
-                store,
-                format,
-                environment,
-                environment.newEventLoop(),
-                new HedgePolicy(environment::nanoTime, environment.getProcessorCount()),
-                null);
+        this(store, format, environment, ZoneOpener.forStore(store));
     }
 
+    public StoreClient(ObjectStore store, ObjectFormat format, Environment environment, ZoneOpener zoneOpener) {
+        this(store, format, environment, environment.newEventLoop(), new ZoneRegistry(zoneOpener), null, null);
+    }
+
+    /** Shares the statistics and budgets of {@code shared}, and closes with {@code parent}. */
     private StoreClient(
             ObjectStore store,
             ObjectFormat format,
             Environment environment,
             EventLoop eventLoop,
-            HedgePolicy hedgePolicy,
+            ZoneRegistry zones,
+            @Nullable StoreClient shared,
             @Nullable StoreClient parent) {
         this.store = store;
         this.format = format;
         this.environment = environment;
         this.eventLoop = eventLoop;
-        this.hedgePolicy = hedgePolicy;
-        this.retryBudget = parent == null ? new RetryBudget(environment, eventLoop) : parent.retryBudget;
-        this.cpuMonitor = parent == null ? new CpuMonitor(environment) : parent.cpuMonitor;
-        this.deletePacer = parent == null ? new DeletePacer(environment.nanoTime()) : parent.deletePacer;
-        this.writeFailures = parent == null ? new WriteFailures() : parent.writeFailures;
-        this.storeClock = parent == null ? new StoreClock() : parent.storeClock;
+        this.zones = zones;
+        this.hedgePolicy = shared == null
+                ? new HedgePolicy(environment::nanoTime, environment.getProcessorCount())
+                : shared.hedgePolicy;
+        this.retryBudget = shared == null ? new RetryBudget(environment, eventLoop) : shared.retryBudget;
+        this.cpuMonitor = shared == null ? new CpuMonitor(environment) : shared.cpuMonitor;
+        this.deletePacer = shared == null ? new DeletePacer(environment.nanoTime()) : shared.deletePacer;
+        this.writeFailures = shared == null ? new WriteFailures() : shared.writeFailures;
+        this.storeClock = shared == null ? new StoreClock() : shared.storeClock;
         this.parent = parent;
     }
 
     /** Returns a client on {@code childLoop} that shares this one's hedge policy and can be closed on its own. */
     public StoreClient newChild(EventLoop childLoop) {
-        return new StoreClient(store, format, environment, childLoop, hedgePolicy, this);
+        return new StoreClient(store, format, environment, childLoop, zones, this, this);
+    }
+
+    /** Returns a child on this event loop for the zonal store {@code uri}, whose failures do not affect other stores' clients. */
+    public StoreClient newZoneChild(String uri) {
+        StoreClient zone = zones.getClient(uri, format, environment);
+        return new StoreClient(zone.store, format, environment, eventLoop, zones, zone, this);
+    }
+
+    /** Returns the process's thread-safe cache of the zones of streams. */
+    public Map<Long, ZonesFooter> getZonesByStream() {
+        return zones.zonesByStream;
     }
 
     /**
@@ -238,9 +255,12 @@ public final class StoreClient implements AutoCloseable {
         return isClosed || (parent != null && parent.isClosed());
     }
 
-    /** Stops new attempts of this client and its children. It does not close the store. */
+    /** Stops new attempts of this client and its children. It closes only the zonal stores that it opened. */
     @Override
     public void close() {
         isClosed = true;
+        if (parent == null) {
+            zones.closeStores();
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.varve.engine.store.CpuMonitor;
 import io.varve.engine.store.HedgePolicy;
 import io.varve.engine.store.Priority;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Decides when a writer cuts a segment and how urgent its write is, from the observed load and store latency. */
 final class SegmentPacer {
@@ -32,15 +33,17 @@ final class SegmentPacer {
     private final WritePolicy policy;
     private final HedgePolicy hedgePolicy;
     private final CpuMonitor cpuMonitor;
+    private final LongSupplier writeLatencyNanos;
 
     private long lastCutNanos;
     private double meanDecisionCount;
     private double meanSegmentBytes;
 
-    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, CpuMonitor cpuMonitor) {
+    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, CpuMonitor cpuMonitor, LongSupplier writeLatencyNanos) {
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
         this.cpuMonitor = cpuMonitor;
+        this.writeLatencyNanos = writeLatencyNanos;
     }
 
     static boolean isFull(int decisionCount, long segmentBytes) {
@@ -57,7 +60,7 @@ final class SegmentPacer {
 
     /** Returns the time until the open segment is cut. A commit on an idle node does not wait. */
     long getCutDelayNanos(int inFlightCount, long nowNanos) {
-        long latencyNanos = hedgePolicy.getWriteLatencyNanos();
+        long latencyNanos = writeLatencyNanos.getAsLong();
         long intervalNanos = Math.max(MIN_INTERVAL_NANOS, (long) (latencyNanos / SEGMENTS_PER_WRITE_LATENCY));
         if (cpuMonitor.isSaturated(nowNanos)) {
             long pauseNanos = Math.min(MAX_SATURATED_PAUSE_NANOS, intervalNanos);

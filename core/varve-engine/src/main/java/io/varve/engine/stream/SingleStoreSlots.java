@@ -47,7 +47,11 @@ final class SingleStoreSlots implements Slots {
     }
 
     @Override
-    public CompletableFuture<Optional<SegmentFooter>> sealSlot(long slot) {
+    public CompletableFuture<Long> sealSlots(long firstSlot, Walker walker) {
+        return walker.walkSlots(this::sealSlot);
+    }
+
+    private CompletableFuture<Optional<SegmentFooter>> sealSlot(long slot) {
         List<String> keys = StreamLayout.getCopyKeys(streamId, slot);
         // All candidates write equal bytes, so they do not compete.
         ByteBuffer seal = store.getFormat().encodeObject(keys.get(0), ObjectType.SEAL, List.of(), ByteString.EMPTY);
@@ -71,11 +75,13 @@ final class SingleStoreSlots implements Slots {
     }
 
     private CompletableFuture<Optional<SegmentFooter>> readKey(long slot, String key) {
-        return store.readCopyFooter(
-                        key,
-                        StreamLayout.getSlotKey(streamId, slot),
-                        suffixEstimator.getSuffixBytes(),
-                        Priority.FOREGROUND)
+        return readKey(store, key, StreamLayout.getSlotKey(streamId, slot), suffixEstimator);
+    }
+
+    /** Returns the segment in {@code key}, a copy of {@code slotKey}, or empty if it is absent or holds a seal. */
+    static CompletableFuture<Optional<SegmentFooter>> readKey(
+            StoreClient store, String key, String slotKey, SuffixEstimator suffixEstimator) {
+        return store.readCopyFooter(key, slotKey, suffixEstimator.getSuffixBytes(), Priority.FOREGROUND)
                 .thenApply(stored -> stored.filter(footer -> footer.type() != ObjectType.SEAL)
                         .map(footer -> {
                             suffixEstimator.recordFooter(footer);

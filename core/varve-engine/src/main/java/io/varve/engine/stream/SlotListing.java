@@ -1,21 +1,40 @@
 package io.varve.engine.stream;
 
-import com.google.common.collect.Maps;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ListPage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The keys of one stream that a listing found. */
 public final class SlotListing {
+    private static final long ZONE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record SlotKey(String key, long slot, boolean isSegment) {
+        /** The end of a zonal stream can have a copy of its segment beside two seals. */
+        boolean isGarbage(StreamRecord record) {
+            return record.isGarbage(slot)
+                    || (isSegment && slot == record.endSlot() && StreamLayout.isZonal(record.streamId()));
+        }
+    }
+
     private final long streamId;
-    private final Map<String, Long> slotsByKey = new LinkedHashMap<>();
+    private final Map<StoreClient, List<SlotKey>> keysByStore = new LinkedHashMap<>();
+    private final Set<String> omittedZones = new HashSet<>();
     private final NavigableSet<Long> segmentSlots = new TreeSet<>();
     private final NavigableSet<Long> usedSlots = new TreeSet<>();
     private long byteCount;
@@ -24,16 +43,20 @@ public final class SlotListing {
         this.streamId = streamId;
     }
 
-    /** Returns one listing for each stream that has keys under {@code prefix}. */
+    /** Returns one listing for each stream that has keys under {@code prefix}, with the keys of all zones that answer. */
     public static CompletableFuture<List<SlotListing>> listSlots(StoreClient store, String prefix) {
         Map<Long, SlotListing> listings = new TreeMap<>();
-        return store.listPages(prefix, page -> {
-                    for (ListPage.Entry entry : page.entries()) {
+        return listEntries(store, prefix)
+                .thenCompose(entries -> {
+                    for (ListPage.Entry entry : entries) {
                         StreamLayout.parseSlotKey(entry.key())
-                                .ifPresent(id -> listings.computeIfAbsent(id.streamId(), SlotListing::new)
-                                        .addEntry(entry, id.slot()));
+                                .ifPresentOrElse(
+                                        id -> listings.computeIfAbsent(id.streamId(), SlotListing::new)
+                                                .addEntry(store, entry, id.slot()),
+                                        () -> StreamLayout.parseZonesKey(entry.key())
+                                                .ifPresent(id -> listings.computeIfAbsent(id, SlotListing::new)));
                     }
-                    return CompletableFuture.completedFuture(null);
+                    return listZones(store, prefix, listings);
                 })
                 .thenApply(ignored -> List.copyOf(listings.values()));
     }
@@ -43,21 +66,117 @@ public final class SlotListing {
                 .thenApply(listings -> listings.isEmpty() ? new SlotListing(streamId) : listings.get(0));
     }
 
+    /** Like {@link #listStream}, but lists a zonal stream in only one of its stores. */
+    static CompletableFuture<SlotListing> listAnyStore(StoreClient store, long streamId) {
+        if (!StreamLayout.isZonal(streamId)) {
+            return listStream(store, streamId);
+        }
+        return CopySearch.findCopy(
+                        store,
+                        streamId,
+                        source -> listEntries(source, StreamLayout.getSlotPrefix(streamId))
+                                .thenApply(entries -> {
+                                    SlotListing listing = new SlotListing(streamId);
+                                    addEntries(source, entries, Map.of(streamId, listing));
+                                    return Optional.of(listing).filter(ignored -> source != store);
+                                }))
+                .thenApply(listing -> listing.orElseGet(() -> new SlotListing(streamId)));
+    }
+
+    private static CompletableFuture<?> listZones(StoreClient store, String prefix, Map<Long, SlotListing> listings) {
+        Map<String, Map<Long, SlotListing>> listingsByUri = new TreeMap<>();
+        List<SlotListing> zonalListings = listings.values().stream()
+                .filter(listing -> StreamLayout.isZonal(listing.streamId))
+                .toList();
+        return Futures.collectResults(zonalListings.stream()
+                        .map(listing -> StreamZones.readUris(store, listing.streamId))
+                        .toList())
+                .thenCompose(uris -> {
+                    for (int index = 0; index < uris.size(); index++) {
+                        SlotListing listing = zonalListings.get(index);
+                        uris.get(index)
+                                .forEach(uri -> listingsByUri
+                                        .computeIfAbsent(uri, ignored -> new HashMap<>())
+                                        .put(listing.streamId, listing));
+                    }
+                    return Futures.collectResults(listingsByUri.entrySet().stream()
+                            .map(zone -> listZone(store, zone.getKey(), prefix, zone.getValue()))
+                            .toList());
+                });
+    }
+
+    private static CompletableFuture<Boolean> listZone(
+            StoreClient store, String uri, String prefix, Map<Long, SlotListing> listings) {
+        StoreClient zoneStore = store.newZoneChild(uri);
+        CompletableFuture<List<ListPage.Entry>> result = listEntries(zoneStore, prefix);
+        Cancellable timer = store.getEventLoop().schedule(ZONE_TIMEOUT_NANOS, () -> result.cancel(false));
+        return result.handleAsync(
+                (entries, error) -> {
+                    timer.cancel();
+                    if (error == null) {
+                        addEntries(zoneStore, entries, listings);
+                    } else {
+                        listings.values().forEach(listing -> listing.omittedZones.add(uri));
+                    }
+                    return error == null;
+                },
+                store.getEventLoop());
+    }
+
+    private static CompletableFuture<List<ListPage.Entry>> listEntries(StoreClient store, String prefix) {
+        List<ListPage.Entry> entries = new ArrayList<>();
+        return store.listPages(prefix, page -> {
+                    entries.addAll(page.entries());
+                    return CompletableFuture.completedFuture(null);
+                })
+                .thenApply(ignored -> entries);
+    }
+
+    /** Adds those of {@code entries} that belong to one of {@code listings}. */
+    private static void addEntries(StoreClient store, List<ListPage.Entry> entries, Map<Long, SlotListing> listings) {
+        for (ListPage.Entry entry : entries) {
+            StreamLayout.parseSlotKey(entry.key())
+                    .ifPresent(id -> Optional.ofNullable(listings.get(id.streamId()))
+                            .ifPresent(listing -> listing.addEntry(store, entry, id.slot())));
+        }
+    }
+
     public long getStreamId() {
         return streamId;
     }
 
     public int getKeyCount() {
-        return slotsByKey.size();
+        return keysByStore.values().stream().mapToInt(List::size).sum();
     }
 
     public long getByteCount() {
         return byteCount;
     }
 
-    /** Returns the keys that {@code record} allows to be deleted. */
-    public List<String> findGarbage(StreamRecord record) {
-        return List.copyOf(Maps.filterValues(slotsByKey, record::isGarbage).keySet());
+    /** Counts the keys that {@code record} allows to be deleted. */
+    public int countGarbage(StreamRecord record) {
+        return keysByStore.values().stream()
+                .mapToInt(keys -> findGarbage(keys, record).size())
+                .sum();
+    }
+
+    CompletableFuture<Void> deleteGarbage(StreamRecord record) {
+        return CompletableFuture.allOf(keysByStore.entrySet().stream()
+                .map(keys -> keys.getKey().deleteObjects(findGarbage(keys.getValue(), record)))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static List<String> findGarbage(List<SlotKey> keys, StreamRecord record) {
+        return keys.stream()
+                .filter(key -> key.isGarbage(record))
+                .map(SlotKey::key)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether one of {@code uris} is a zone of the stream and could not be listed. */
+    boolean omitsAnyZone(List<String> uris) {
+        return !Collections.disjoint(omittedZones, uris);
     }
 
     /** Returns -1 if no key holds a segment. */
@@ -79,15 +198,16 @@ public final class SlotListing {
 
     /** Returns whether one sealed slot is all that remains. */
     boolean isCollected() {
-        return segmentSlots.isEmpty() && usedSlots.size() == 1;
+        return segmentSlots.isEmpty() && (usedSlots.size() == 1 || omittedZones.size() == StreamZones.ZONE_COUNT);
     }
 
-    private void addEntry(ListPage.Entry entry, long slot) {
-        slotsByKey.put(entry.key(), slot);
+    private void addEntry(StoreClient store, ListPage.Entry entry, long slot) {
         usedSlots.add(slot);
         byteCount += entry.size();
         // A seal is only a trailer.
-        if (entry.size() > ObjectFormat.TRAILER_BYTES) {
+        boolean isSegment = entry.size() > ObjectFormat.TRAILER_BYTES;
+        keysByStore.computeIfAbsent(store, ignored -> new ArrayList<>()).add(new SlotKey(entry.key(), slot, isSegment));
+        if (isSegment) {
             segmentSlots.add(slot);
         }
     }

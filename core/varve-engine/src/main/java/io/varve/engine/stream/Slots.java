@@ -7,15 +7,21 @@ import io.varve.engine.store.StoreClient;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * The write-once slots of one stream, whatever keys and stores hold them. All futures complete on one event loop. A
  * result about a slot below the trim position can be false, so callers validate it (S4).
  */
 interface Slots {
+    /** Visits consecutive slots, takes each segment as durable, and returns the first slot without one. */
+    interface Walker {
+        CompletableFuture<Long> walkSlots(LongFunction<CompletableFuture<Optional<SegmentFooter>>> visitor);
+    }
+
     /** Returns the slots of {@code streamId}, with requests through {@code store}. */
     static Slots open(StoreClient store, long streamId) {
-        return new SingleStoreSlots(store, streamId);
+        return StreamLayout.isZonal(streamId) ? new ZonalSlots(store, streamId) : new SingleStoreSlots(store, streamId);
     }
 
     /** Writes a segment. The result is true once no seal can take its slot, and false if a seal was found there. */
@@ -25,9 +31,9 @@ interface Slots {
     /** Returns the slot's segment, which no seal can replace, or empty if none was confirmed before this call. */
     CompletableFuture<Optional<SegmentFooter>> probeSlot(long slot);
 
-    /** Like {@link #probeSlot}, with fewer requests if the slot holds a segment and more round trips otherwise. */
+    /** Returns any copy of the segment of a durable slot, or empty if it is trimmed or lost. */
     CompletableFuture<Optional<SegmentFooter>> readSegment(long slot);
 
-    /** Returns the slot's segment, or empty after ensuring that it never gets one. */
-    CompletableFuture<Optional<SegmentFooter>> sealSlot(long slot);
+    /** Seals slots from {@code firstSlot}, where {@code walker} starts too, and returns the first that can never be confirmed. */
+    CompletableFuture<Long> sealSlots(long firstSlot, Walker walker);
 }

@@ -39,6 +39,7 @@ final class StreamCollector {
     private final Roots roots;
     private final LongFunction<StreamReader> readers;
     private final Duration interval;
+    private final List<String> logStores;
     private final List<DeletionWait> deletionWaits = new ArrayList<>();
     private final Map<Long, Activity> activityByStream = new HashMap<>();
     private @Nullable CompletableFuture<Void> nextDeletion;
@@ -47,11 +48,12 @@ final class StreamCollector {
     private long idleRoundCount;
     private boolean isRunning;
 
-    StreamCollector(StoreClient store, Roots roots, LongFunction<StreamReader> readers, Duration interval) {
+    StreamCollector(StoreClient store, Roots roots, LongFunction<StreamReader> readers, StreamOptions options) {
         this.store = store;
         this.roots = roots;
         this.readers = readers;
-        this.interval = interval;
+        this.interval = options.collectionInterval();
+        this.logStores = options.logStores();
     }
 
     void watchStream(long streamId) {
@@ -131,8 +133,9 @@ final class StreamCollector {
         }
         for (DeletionWait wait : deletionWaits) {
             if (listings.stream()
-                    .noneMatch(listing -> listing.hasSegmentUpTo(
-                            wait.lastSlotsByStream().getOrDefault(listing.getStreamId(), -1L)))) {
+                    .noneMatch(listing -> listing.omitsAnyZone(logStores)
+                            || listing.hasSegmentUpTo(
+                                    wait.lastSlotsByStream().getOrDefault(listing.getStreamId(), -1L)))) {
                 wait.result().complete(null);
             }
         }
@@ -161,11 +164,11 @@ final class StreamCollector {
             return CompletableFuture.completedFuture(null);
         }
         if (record.trimSlot() == record.endSlot()) {
-            return store.deleteObjects(listing.findGarbage(record));
+            return listing.deleteGarbage(record);
         }
         return namedStreams.get().thenCompose(named -> {
             if (named.contains(record.streamId())) {
-                return store.deleteObjects(listing.findGarbage(record));
+                return listing.deleteGarbage(record);
             }
             idleRoundCount = 0;
             if (!record.hasEnded()) {
@@ -175,7 +178,7 @@ final class StreamCollector {
                         .thenAccept(endSlot -> {});
             }
             return record.publishTrim(store, record.endSlot())
-                    .thenCompose(swapped -> store.deleteObjects(listing.findGarbage(swapped.orElse(record))));
+                    .thenCompose(swapped -> listing.deleteGarbage(swapped.orElse(record)));
         });
     }
 

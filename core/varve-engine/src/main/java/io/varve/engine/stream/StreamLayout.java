@@ -16,12 +16,43 @@ public final class StreamLayout {
     public static final int KEYS_PER_SLOT = 3;
 
     private static final Pattern SLOT_KEY = Pattern.compile(SLOT_PREFIX + "([0-9a-f]{16})/(\\d{1,18})(?:-[12])?");
+    private static final Pattern ZONES_KEY = Pattern.compile(SLOT_PREFIX + "([0-9a-f]{16})/zones");
     private static final Pattern RECORD_KEY = Pattern.compile(RECORD_PREFIX + "([0-9a-f]{16})");
+
+    /** The high 16 bits of the ids of zonal streams and of no others, so a reader needs no request to tell them apart. */
+    private static final long ZONAL_ID_PREFIX = 0x7a6fL << 48;
+
+    private static final long ID_PREFIX_MASK = 0xffffL << 48;
 
     /** One slot of one stream. */
     public record SlotId(long streamId, long slot) {}
 
     private StreamLayout() {}
+
+    static long createStreamId(long randomBits, boolean isZonal) {
+        if (isZonal) {
+            return ZONAL_ID_PREFIX | (randomBits & ~ID_PREFIX_MASK);
+        }
+        return isZonal(randomBits) ? ~randomBits : randomBits;
+    }
+
+    /** Returns whether the slots of {@code streamId} are in zonal stores. */
+    public static boolean isZonal(long streamId) {
+        return (streamId & ID_PREFIX_MASK) == ZONAL_ID_PREFIX;
+    }
+
+    public static String getMarkerKey(long marker) {
+        return RECORD_PREFIX + "marker-" + HexFormat.of().toHexDigits(marker);
+    }
+
+    static String getZonesKey(long streamId) {
+        return getSlotPrefix(streamId) + "zones";
+    }
+
+    /** Returns the id of the stream whose list of zones has {@code key}, if there is one. */
+    public static Optional<Long> parseZonesKey(String key) {
+        return parseStreamId(ZONES_KEY, key);
+    }
 
     public static String getRecordKey(long streamId) {
         return RECORD_PREFIX + HexFormat.of().toHexDigits(streamId);
@@ -59,7 +90,11 @@ public final class StreamLayout {
 
     /** Returns the id of the stream whose record has {@code key}, if there is one. */
     public static Optional<Long> parseRecordKey(String key) {
-        Matcher matcher = RECORD_KEY.matcher(key);
+        return parseStreamId(RECORD_KEY, key);
+    }
+
+    private static Optional<Long> parseStreamId(Pattern pattern, String key) {
+        Matcher matcher = pattern.matcher(key);
         return matcher.matches() ? Optional.of(HexFormat.fromHexDigitsToLong(matcher.group(1))) : Optional.empty();
     }
 }

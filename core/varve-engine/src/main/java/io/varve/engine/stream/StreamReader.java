@@ -42,6 +42,7 @@ public final class StreamReader {
     private final long streamId;
     private final Slots slots;
     private final SegmentCache cache;
+    private final boolean isReadOnly;
     private final SharedBarrier tailBarrier;
     private CompletableFuture<Long> tailEstimate = CompletableFuture.completedFuture(0L);
     private @Nullable StreamRecord record;
@@ -54,12 +55,14 @@ public final class StreamReader {
     private boolean isNearTail;
     private boolean isBusy;
 
-    StreamReader(StoreClient store, long streamId, SegmentCache cache) {
+    StreamReader(StoreClient store, long streamId, SegmentCache cache, boolean isReadOnly) {
         this.store = store;
         this.streamId = streamId;
         this.slots = Slots.open(store, streamId);
         this.cache = cache;
-        this.tailBarrier = SharedBarrier.newSerialBarrier(store, this::walkToTail);
+        this.isReadOnly = isReadOnly;
+        this.tailBarrier = SharedBarrier.newSerialBarrier(
+                store, () -> walkToTail().exceptionallyCompose(this::resolveUndecidedSlot));
     }
 
     /**
@@ -152,6 +155,17 @@ public final class StreamReader {
                 }));
     }
 
+    /** S10: only a published end decides a slot on which the available zones disagree. Other errors are passed on. */
+    private CompletableFuture<Void> resolveUndecidedSlot(Throwable error) {
+        if (!(Futures.unwrapCause(error) instanceof UndecidedSlotException)) {
+            return CompletableFuture.failedFuture(error);
+        }
+        return refreshRecord()
+                .thenCompose(ignored -> isReadOnly && !hasEnded()
+                        ? CompletableFuture.failedFuture(error)
+                        : sealStream(0, false).thenAccept(endSlot -> {}));
+    }
+
     /** A gap that is now known to be durable was the tail only if its segment has arrived since. Otherwise it is a loss. */
     private CompletableFuture<Void> confirmGap(long gapSlot) {
         return durableSlot == gapSlot
@@ -170,18 +184,21 @@ public final class StreamReader {
 
     /** Skips the segments that a listing shows. The last one declares earlier slots durable, which reveals a lost segment. */
     private CompletableFuture<Long> probeListedSlots() {
-        return SlotListing.listStream(store, streamId)
+        return SlotListing.listAnyStore(store, streamId)
                 .thenCombine(refreshRecord(), (listing, ignored) -> listing)
                 .thenCompose(listing -> {
                     long firstSlot = durableSlot;
-                    advanceDurableSlot(listing.findFirstGap(firstSlot));
+                    // S10: one zone's copy does not confirm a slot.
+                    if (!StreamLayout.isZonal(streamId)) {
+                        advanceDurableSlot(listing.findFirstGap(firstSlot));
+                    }
                     prefetchSegments(firstSlot);
                     long lastSlot = listing.getLastSegmentSlot();
                     return lastSlot < durableSlot
                             ? walkSlots(
                                     slots::probeSlot,
                                     durableSlot > firstSlot + MAX_PROBE_COUNT ? 2 * BUSY_BATCH_SIZE : 2)
-                            : visitSlot(lastSlot, slots::probeSlot)
+                            : ignoreUndecidedSlot(visitSlot(lastSlot, slots::probeSlot), Optional.empty())
                                     .thenCompose(ignored -> walkSlots(slots::probeSlot, 2 * BUSY_BATCH_SIZE));
                 });
     }
@@ -195,7 +212,8 @@ public final class StreamReader {
     private CompletableFuture<Long> sealTail(StoreClient sealStore, int batchSize) {
         return hasEnded()
                 ? CompletableFuture.completedFuture(getRecord().endSlot())
-                : walkSlots(Slots.open(sealStore, streamId)::sealSlot, batchSize)
+                : Slots.open(sealStore, streamId)
+                        .sealSlots(durableSlot, visitor -> walkSlots(visitor, batchSize))
                         .thenCompose(sealSlot -> publishEnd(sealStore, sealSlot));
     }
 
@@ -268,9 +286,15 @@ public final class StreamReader {
         advanceDurableSlot(knownSlot);
         prefetchSegments(knownSlot);
         if (tailEstimate.isDone()) {
-            tailEstimate = walkSlots(slots::probeSlot, BATCH_GROWTH_FACTOR * BUSY_BATCH_SIZE);
+            tailEstimate = ignoreUndecidedSlot(walkSlots(slots::probeSlot, BATCH_GROWTH_FACTOR * BUSY_BATCH_SIZE), 0L);
         }
         return CompletableFuture.allOf(loadRecord(), tailEstimate).thenApply(ignored -> durableSlot);
+    }
+
+    private static <T> CompletableFuture<T> ignoreUndecidedSlot(CompletableFuture<T> probe, T fallback) {
+        return probe.exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof UndecidedSlotException
+                ? CompletableFuture.completedFuture(fallback)
+                : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<Void> loadRecord() {

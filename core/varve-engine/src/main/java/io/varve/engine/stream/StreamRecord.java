@@ -39,9 +39,9 @@ public record StreamRecord(long streamId, long trimSlot, long endSlot, String to
     }
 
     /** Creates the record of a stream with a fresh id. */
-    static CompletableFuture<StreamRecord> createRecord(StoreClient store) {
-        StreamRecord record =
-                new StreamRecord(store.getEnvironment().getRandom().nextLong(), 0, OPEN, "");
+    static CompletableFuture<StreamRecord> createRecord(StoreClient store, boolean isZonal) {
+        StreamRecord record = new StreamRecord(
+                StreamLayout.createStreamId(store.getEnvironment().getRandom().nextLong(), isZonal), 0, OPEN, "");
         return store.createObject(record.getKey(), record.encodeObject(store), Priority.CRITICAL)
                 .thenApply(token -> record.withToken(token.orElseThrow(
                         () -> new CorruptObjectException(record.getKey(), "was created by another writer"))));

@@ -71,7 +71,7 @@ final class StreamTrimmer {
             return CompletableFuture.completedFuture(null);
         }
         return SlotListing.listStream(store, confirmed.streamId())
-                .thenCompose(listing -> store.deleteObjects(listing.findGarbage(confirmed)))
+                .thenCompose(listing -> listing.deleteGarbage(confirmed))
                 .thenRun(() -> sweptSlot = confirmed.trimSlot());
     }
 }

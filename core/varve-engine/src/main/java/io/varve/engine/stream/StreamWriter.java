@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +55,18 @@ public final class StreamWriter {
 
     /** Writes the stream {@code streamId}, whose record exists. It closes {@code store} when it stops. */
     public StreamWriter(StoreClient store, long streamId, WritePolicy policy) {
+        this(store, streamId, policy, store.getHedgePolicy()::getWriteLatencyNanos);
+    }
+
+    /** {@code writeLatencyNanos} supplies the median latency of a small segment's write. */
+    StreamWriter(StoreClient store, long streamId, WritePolicy policy, LongSupplier writeLatencyNanos) {
         this.store = store;
         this.environment = store.getEnvironment();
         this.streamId = streamId;
         this.slots = Slots.open(store, streamId);
         this.window = new WriteWindow(MIN_WINDOW_BYTES, environment);
         this.saturation = new SaturationDetector(environment.nanoTime());
-        this.pacer = new SegmentPacer(policy, store.getHedgePolicy(), store.getCpuMonitor());
+        this.pacer = new SegmentPacer(policy, store.getHedgePolicy(), store.getCpuMonitor(), writeLatencyNanos);
         this.openBarrier = SharedBarrier.newPipelinedBarrier(store, this::checkRecord);
     }
 

@@ -17,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Streams {
     private static final long READER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private final StoreClient writerStore;
+    private final WriterFactory writerFactory;
     private final StoreClient readerStore;
     private final StreamOptions options;
-    private final Roots roots;
     private final StreamCollector collector;
 
     // Confined to the readers' event loop.
@@ -33,22 +32,17 @@ public final class Streams {
 
     /** Sends no request, and writes nothing until a writer or a collection is asked for. */
     public Streams(StoreClient store, StreamOptions options, Roots roots) {
-        this.writerStore = store.newChild(store.getEnvironment().newEventLoop());
+        this.writerFactory =
+                new WriterFactory(store.newChild(store.getEnvironment().newEventLoop()), options, roots);
         this.readerStore = store.newChild(store.getEnvironment().newEventLoop());
         this.options = options;
-        this.roots = roots;
-        this.collector = new StreamCollector(readerStore, roots, this::getReader, options.collectionInterval());
+        this.collector = new StreamCollector(readerStore, roots, this::getReader, options);
     }
 
     /** Returns the writer of this process, after opening a new stream if it has none or that one has stopped (S3). */
     public synchronized CompletableFuture<StreamWriter> openWriter() {
         if (writer == null || (writer.isDone() && findOpenWriter().isEmpty())) {
-            StoreClient store = writerStore.newChild(writerStore.getEventLoop());
-            writer = StreamRecord.createRecord(store).thenApply(record -> {
-                StreamWriter opened = new StreamWriter(store, record.streamId(), options.writePolicy());
-                new StreamTrimmer(store, opened, record, roots, options.trimInterval()).scheduleRound();
-                return opened;
-            });
+            writer = writerFactory.openWriter();
         }
         return writer;
     }
@@ -94,7 +88,7 @@ public final class Streams {
             readerStore.getEventLoop().schedule(READER_IDLE_NANOS, this::discardIdleReaders);
         }
         usedStreamIds.add(streamId);
-        return readers.computeIfAbsent(streamId, id -> new StreamReader(readerStore, id, cache));
+        return readers.computeIfAbsent(streamId, id -> new StreamReader(readerStore, id, cache, options.isReadOnly()));
     }
 
     private void discardIdleReaders() {

@@ -80,7 +80,8 @@ class HistoryModelTest {
                         Duration.ofMillis(300),
                         1 << 20,
                         seed % 2 == 0 ? IndexOptions.TINY : IndexOptions.DEFAULT,
-                        WritePolicy.HEDGED));
+                        WritePolicy.HEDGED,
+                        List.of()));
         leader = fixture.startLeader();
         models.forEach(this::createDatabase);
     }

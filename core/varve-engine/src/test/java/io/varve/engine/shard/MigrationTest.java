@@ -13,8 +13,10 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,6 +28,7 @@ class MigrationTest {
     private static final int COMMIT_COUNT = 42;
 
     @Test
+    @Tag("slow")
     void survivesCrashAfterEachStoreRequest() throws IOException {
         Map<String, byte[]> objects = ShardFixture.readArchive("crashed-0.1.0.zip");
         boolean isMigrated = false;
@@ -71,7 +74,8 @@ class MigrationTest {
                 Duration.ofMillis(300),
                 1 << 20,
                 new IndexOptions(32, 2048, 2),
-                WritePolicy.HEDGED);
+                WritePolicy.HEDGED,
+                List.of());
         ShardFixture fixture = new ShardFixture(2, options, ShardFixture.readArchive("crashed-0.1.0.zip"));
         ShardFixture.TestNode leader = fixture.startLeader();
         assertThat(leader.getUsage().hasStoredBytes()).isFalse();

@@ -50,6 +50,13 @@ final class ClusterOptions {
     String profileName = "s3";
 
     @Option(
+            names = "--log-zones",
+            scope = INHERIT,
+            paramLabel = "N",
+            description = "3 puts the log on three simulated single-zone stores. Default: 0.")
+    int logZoneCount;
+
+    @Option(
             names = "--store-latency-multiplier",
             scope = INHERIT,
             paramLabel = "X",
@@ -114,6 +121,10 @@ final class ClusterOptions {
                 .nodeLauncher(scenario::createNodeLauncher)
                 .nodeArguments(nodeArguments)
                 .secured(isSecured)
+                .logZoneCount(logZoneCount)
+                .zoneArguments(index -> List.of(
+                        "--seed=" + (spec.seed() + 1 + index),
+                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : Math.min(storeMib, MEMORY_MIB / 24))))
                 .durableStore(isStoreOnDisk)
                 .simulatorArguments(List.of(
                         "--seed=" + spec.seed(),
@@ -137,6 +148,7 @@ final class ClusterOptions {
                 .put("shard_count", shardCount)
                 .put("tls", isSecured)
                 .put("store_profile", profileName)
+                .put("log_zone_count", logZoneCount)
                 .put("store_on_disk", isStoreOnDisk)
                 .put("store_latency_multiplier", latencyMultiplier)
                 .put("store_slow_periods", hasSlowPeriods)

@@ -3,6 +3,7 @@ package io.varve.bench.run;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.Window;
 import io.varve.bench.report.Report;
+import io.varve.localcluster.LogZone;
 import io.varve.simulator.Counters;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
@@ -10,23 +11,37 @@ import io.varve.simulator.SimulatorControl;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** The requests that the simulators counted during the measured window. Without a simulator, each figure is NaN. */
 final class StoreUsage {
+    // S3 Express One Zone in us-east-1 charges for requests and for their bytes.
+    private static final double ZONE_USD_PER_MILLION_WRITES = 1.13;
+    private static final double ZONE_USD_PER_MILLION_READS = 0.03;
+    private static final double ZONE_USD_PER_WRITTEN_GIB = 0.0032;
+    private static final double ZONE_USD_PER_READ_GIB = 0.0006;
+
+    /** The counters of the main store's simulators precede those of the log zones. */
+    private final int mainStoreCount;
+
     private final List<Counters> start;
     private final List<Counters> end;
 
     /** Blocks until the end of {@code window}. */
     StoreUsage(Deployment deployment, RunClock clock, Window window) {
-        List<SimulatorControl> simulators =
-                deployment.getSimulators().stream().map(SimulatorControl::new).toList();
+        mainStoreCount = deployment.getSimulators().size();
+        List<SimulatorControl> simulators = Stream.concat(
+                        deployment.getSimulators().stream(),
+                        deployment.findLocalCluster().stream()
+                                .flatMap(cluster -> cluster.getLogZones().stream())
+                                .map(LogZone::getEndpoint))
+                .map(SimulatorControl::new)
+                .toList();
         // The first call loads classes, which would make the reading at the start of the window late.
         readCounters(simulators);
         clock.waitUntil(window.startMicros());
         // Only a reset restarts the overhead histogram. Other generators may be reading an external simulator.
-        deployment
-                .findLocalCluster()
-                .ifPresent(cluster -> cluster.getSimulatorControl().resetCounters());
+        deployment.findLocalCluster().ifPresent(cluster -> simulators.forEach(SimulatorControl::resetCounters));
         start = readCounters(simulators);
         clock.waitUntil(window.endMicros());
         end = readCounters(simulators);
@@ -40,15 +55,30 @@ final class StoreUsage {
                 .put("store_writes_per_commit", sumIncrease(writes, Counters.Row::requestCount) / commitCount)
                 .put("store_reads_per_commit", sumIncrease(reads, Counters.Row::requestCount) / commitCount)
                 .put("store_bytes_per_payload_byte", sumIncrease(writes, Counters.Row::byteCount) / payloadBytes)
-                .put(
-                        "usd_per_million_commits",
-                        sumIncrease(
-                                        billed,
-                                        row -> row.requestCount()
-                                                * row.operation().getUsdPerMillionRequests())
-                                / commitCount)
+                .put("usd_per_million_commits", (sumMicroUsd(end, billed) - sumMicroUsd(start, billed)) / commitCount)
                 .put("simulator_overhead_p50_ms", findMaxOverhead(Counters.Overhead::p50Millis))
                 .put("simulator_overhead_p99_ms", findMaxOverhead(Counters.Overhead::p99Millis));
+    }
+
+    private double sumMicroUsd(List<Counters> counters, Predicate<Counters.Row> filter) {
+        return counters.isEmpty()
+                ? Double.NaN
+                : sumRows(
+                                counters.subList(0, mainStoreCount),
+                                filter,
+                                row -> row.requestCount() * row.operation().getUsdPerMillionRequests())
+                        + sumRows(
+                                counters.subList(mainStoreCount, counters.size()), filter, StoreUsage::getZoneMicroUsd);
+    }
+
+    private static double getZoneMicroUsd(Counters.Row row) {
+        double microGib = 1e6 * row.byteCount() / (1 << 30);
+        return switch (row.operation()) {
+            case PUT -> row.requestCount() * ZONE_USD_PER_MILLION_WRITES + microGib * ZONE_USD_PER_WRITTEN_GIB;
+            case LIST -> row.requestCount() * ZONE_USD_PER_MILLION_WRITES;
+            case GET, HEAD -> row.requestCount() * ZONE_USD_PER_MILLION_READS + microGib * ZONE_USD_PER_READ_GIB;
+            case DELETE -> 0;
+        };
     }
 
     private double findMaxOverhead(ToDoubleFunction<Counters.Overhead> percentile) {

@@ -6,10 +6,12 @@ import io.varve.bench.load.WorkerGroup;
 import io.varve.bench.report.Report;
 import io.varve.client.ClusterStatus;
 import io.varve.localcluster.LocalCluster;
+import io.varve.localcluster.LogZone;
 import io.varve.localcluster.ServerProcess;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** What the cluster consumed during the measured window. A figure that the deployment cannot measure is NaN. */
 final class Usage {
@@ -49,7 +51,10 @@ final class Usage {
         Optional<LocalCluster> cluster = deployment.findLocalCluster();
         return new Totals(
                 cluster.map(local -> sumCpuSeconds(local.getNodes())).orElse(Double.NaN),
-                cluster.map(local -> sumCpuSeconds(List.of(local.getSimulator())))
+                cluster.map(local -> sumCpuSeconds(Stream.concat(
+                                        Stream.of(local.getSimulator()),
+                                        local.getLogZones().stream().map(LogZone::server))
+                                .toList()))
                         .orElse(Double.NaN),
                 workers.getCpuTime().toMillis() / 1e3,
                 deployment.getClient().getClusterStatus().shards().stream()

@@ -50,6 +50,12 @@ public final class UpCommand extends Subcommand {
     @Option(names = "--store", paramLabel = "URI", description = "Uses this object store and starts no simulator.")
     private @Nullable URI storeUri;
 
+    @Option(
+            names = "--log-zones",
+            paramLabel = "N",
+            description = "3 puts the log on three simulated single-zone stores, on PORT - 4 to PORT - 2. Default: 0.")
+    private int logZoneCount;
+
     @Option(names = "--tls", description = "Requires TLS and tokens, and generates both under the cluster's directory.")
     private boolean isSecured;
 
@@ -85,6 +91,7 @@ public final class UpCommand extends Subcommand {
         ClusterConfig config = new ClusterConfig(directoryOptions.getDirectory())
                 .nodeCount(nodeCount)
                 .basePort(basePort)
+                .logZoneCount(logZoneCount)
                 .externalStore(storeUri)
                 .durableStore(true)
                 .secured(isSecured)

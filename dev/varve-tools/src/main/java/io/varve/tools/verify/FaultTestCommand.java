@@ -48,13 +48,20 @@ public final class FaultTestCommand extends VerdictCommand {
             description = "One of: ${COMPLETION-CANDIDATES}. Default: express.")
     private LatencyProfile profile = LatencyProfile.EXPRESS;
 
+    @Option(
+            names = "--log-zones",
+            paramLabel = "N",
+            description = "3 puts the log on three simulated single-zone stores, and adds their faults. Default: 0.")
+    private int logZoneCount;
+
     @Override
     protected void runCommand() throws IOException {
         getInvocation().enableInterrupts();
         Path directory = Files.createTempDirectory("varve-fault-test-");
         boolean keepsDirectory = false;
         try {
-            FaultTestOptions options = new FaultTestOptions(scenario, duration, seed, concurrency, profile, directory);
+            FaultTestOptions options =
+                    new FaultTestOptions(scenario, duration, seed, concurrency, profile, logZoneCount, directory);
             if (historyFile != null) {
                 // An unwritable path must fail before the run.
                 HistoryFile.create(historyFile).close();

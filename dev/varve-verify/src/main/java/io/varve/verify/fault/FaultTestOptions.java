@@ -13,7 +13,13 @@ import java.time.Duration;
  * @param directory receives the logs and the histories of all processes
  */
 public record FaultTestOptions(
-        Scenario scenario, Duration duration, long seed, int concurrency, LatencyProfile profile, Path directory) {
+        Scenario scenario,
+        Duration duration,
+        long seed,
+        int concurrency,
+        LatencyProfile profile,
+        int logZoneCount,
+        Path directory) {
     public FaultTestOptions {
         // Refuses an invalid concurrency before any process starts.
         scenario.getWorkloadOptions(concurrency);

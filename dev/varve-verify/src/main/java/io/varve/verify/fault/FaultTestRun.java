@@ -62,6 +62,7 @@ public final class FaultTestRun {
         ClusterConfig config = new ClusterConfig(options.directory())
                 .shardCount(SHARD_COUNT)
                 .profile(options.profile())
+                .logZoneCount(options.logZoneCount())
                 .simulatorArguments(List.of("--seed", Long.toString(options.seed())))
                 .nodeArguments(options.scenario().getNodeArguments())
                 .nodeJvmOptionsByName(this::getJvmOptions);
@@ -98,7 +99,11 @@ public final class FaultTestRun {
         long deadlineNanos = System.nanoTime() + options.duration().toNanos();
         Random seeds = new Random(options.seed());
         List<Callable<Boolean>> tasks = new ArrayList<>();
-        List<List<FaultRunner.FaultStep>> groups = options.scenario().getFaultGroups();
+        List<List<FaultRunner.FaultStep>> groups =
+                new ArrayList<>(options.scenario().getFaultGroups());
+        if (options.logZoneCount() > 0) {
+            groups.add(ZoneFaults.STEPS);
+        }
         for (List<FaultRunner.FaultStep> group : groups) {
             FaultRunner runner = new FaultRunner(
                     cluster, workers, network, client, recorder, progress, new Random(seeds.nextLong()));

@@ -50,9 +50,13 @@ final class StoreFaults {
 
     private static void injectFaults(FaultRunner runner, String description, List<Fault> faults)
             throws InterruptedException {
+        injectFaults(runner, runner.cluster().getSimulatorControl(), description, faults);
+    }
+
+    static void injectFaults(FaultRunner runner, SimulatorControl control, String description, List<Fault> faults)
+            throws InterruptedException {
         long durationMillis = runner.selectDurationMillis();
         runner.recordFault("%s for %d ms".formatted(description, durationMillis));
-        SimulatorControl control = runner.cluster().getSimulatorControl();
         List<Long> faultIds = faults.stream().map(control::addFault).toList();
         Thread.sleep(durationMillis);
         faultIds.forEach(control::removeFault);

@@ -1,6 +1,8 @@
 package io.varve.verify.simulation;
 
 import com.google.common.collect.ImmutableSet;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.stream.StreamZones;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.simulator.FaultKind;
@@ -14,6 +16,7 @@ import io.varve.testkit.Sampler;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.StoreRequest;
 import io.varve.testkit.VirtualEnvironment;
+import io.varve.testkit.VirtualStore;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.Recorder;
 import java.time.Duration;
@@ -30,6 +33,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Starts random faults until it heals the cluster. A run enables only a random subset of the fault types (swarm
@@ -39,6 +43,13 @@ final class FaultScheduler {
     private static final int RECOVERY_SECONDS = 6;
     private static final ImmutableSet<KeyClass> LOG_KEY_CLASSES =
             ImmutableSet.of(KeyClass.LOG, KeyClass.STREAMS, KeyClass.ROOT);
+
+    /** The loss of a zone's data. Zones also get the faults of the main store. */
+    private enum ZoneLoss {
+        EMPTIED,
+        EMPTIED_DURING_SEAL,
+        DESTROYED
+    }
 
     /** A fault of one process. */
     private enum ProcessFault {
@@ -85,7 +96,7 @@ final class FaultScheduler {
         meanGapNanos =
                 sampler.drawDuration(maxFaultMillis / 40, maxFaultMillis / 5).toNanos();
         maxDelayMillis = sampler.chooseValue(2000, 2000, 5000, 15_000);
-        enableFaults(FaultKind.values(), this::startStoreFault);
+        enableFaults(FaultKind.values(), kind -> startStoreFault(kind, cluster.getStore(), "store"));
         enableFaults(MessageFault.values(), this::startMessageFault);
         enableFaults(ProcessFault.values(), kind -> startProcessFault(kind, sampler.chooseItem(cluster.getNodes())));
         enableFaults(
@@ -93,6 +104,41 @@ final class FaultScheduler {
         enableFaults(ProcessFault.values(), this::startFaultOnMessage);
         enableFaults(ProcessFault.values(), this::startFaultOnStoreRequest);
         enableFaults(ProcessFault.values(), this::startFaultOnTakeover);
+        cluster.findZones().ifPresent(this::enableZoneFaults);
+    }
+
+    private void enableZoneFaults(SimulatedZones zones) {
+        Consumer<FaultKind> starter = kind -> {
+            int index = sampler.random().nextInt(zones.getStores().size());
+            startStoreFault(kind, zones.getStores().get(index), SimulatedZones.URIS.get(index));
+        };
+        enableFaults(FaultKind.values(), starter);
+        enableFaults(new FaultKind[] {FaultKind.SLOW, FaultKind.HANG, FaultKind.OUTAGE}, starter);
+        enableFaults(ZoneLoss.values(), loss -> startZoneLoss(loss, zones));
+    }
+
+    private void startZoneLoss(ZoneLoss loss, SimulatedZones zones) {
+        switch (loss) {
+            case EMPTIED -> applyFault("zone emptied", zones::emptyZone);
+            case DESTROYED -> applyFault("zone destroyed", zones::destroyZone);
+            case EMPTIED_DURING_SEAL -> {
+                startProcessFault(ProcessFault.PARTITION_FROM_NODES, sampler.chooseItem(cluster.getNodes()));
+                chooseLogFaults()
+                        .addTrigger(
+                                request -> request.isWriteOf(KeyClass.LOG)
+                                        && request.body().remaining() == ObjectFormat.TRAILER_BYTES,
+                                request -> environment.schedule(
+                                        sampler.drawDuration(1, 100).toNanos(), zones::emptyZone));
+            }
+        }
+    }
+
+    /** Returns the rules of a store that receives most segments. */
+    private FaultRules<StoreRequest, FaultKind> chooseLogFaults() {
+        return cluster.findZones()
+                .map(zones -> sampler.chooseItem(zones.getStores().subList(0, StreamZones.ZONE_COUNT))
+                        .getFaults())
+                .orElse(storeFaults);
     }
 
     void start() {
@@ -110,6 +156,7 @@ final class FaultScheduler {
     void heal() {
         isHealed = true;
         storeFaults.clear();
+        cluster.findZones().ifPresent(SimulatedZones::clearFaults);
         messageFaults.clear();
         for (SimulatedProcess process : cluster.getProcesses()) {
             process.getEnvironment().setStallNanos(() -> 0);
@@ -144,13 +191,14 @@ final class FaultScheduler {
         });
     }
 
-    private void startStoreFault(FaultKind kind) {
+    private void startStoreFault(FaultKind kind, VirtualStore store, String storeName) {
         SimulatedProcess sender = sampler.drawBoolean(0.5) ? sampler.chooseItem(cluster.getNodes()) : null;
         // Listings and deletions are rare, so a narrow fault would seldom meet one.
         boolean isBroad = EnumSet.of(
                         FaultKind.OUTAGE, FaultKind.PARTIAL_DELETE, FaultKind.SHORT_LIST, FaultKind.SHUFFLED_LIST)
                 .contains(kind);
-        KeyClass keyClass = !isBroad && sampler.drawBoolean(0.5) ? chooseKeyClass() : null;
+        KeyClass keyClass =
+                !isBroad && store == cluster.getStore() && sampler.drawBoolean(0.5) ? chooseKeyClass() : null;
         double probability = isBroad ? 1 : sampler.chooseValue(0.05, 0.3, 0.7, 1.0);
         Predicate<StoreRequest> isApplicable = newStoreFilter(kind);
         Supplier<Duration> delay = switch (kind) {
@@ -160,17 +208,20 @@ final class FaultScheduler {
             case REQUEST_LOST, REPLY_LOST, OUTAGE -> () -> sampler.drawDuration(1, 3000);
             default -> () -> Duration.ZERO;
         };
-        Cancellable rule = storeFaults.addRule(
-                kind,
-                delay,
-                request -> (sender == null || request.sender() == sender)
-                        && (keyClass == null || request.keyClass() == keyClass)
-                        && isApplicable.test(request)
-                        && sampler.drawBoolean(probability));
+        Cancellable rule = store.getFaults()
+                .addRule(
+                        kind,
+                        delay,
+                        request -> (sender == null || request.sender() == sender)
+                                && (keyClass == null || request.keyClass() == keyClass)
+                                && isApplicable.test(request)
+                                && sampler.drawBoolean(probability));
         if (kind == FaultKind.CORRUPT_READ || kind == FaultKind.TRUNCATED_READ) {
             recorder.recordMarker(Marker.Kind.READS_DAMAGED, "");
         }
-        scheduleEnd("store " + kind + " sender=" + sender + " keys=" + keyClass + " probability=" + probability, rule);
+        scheduleEnd(
+                storeName + " " + kind + " sender=" + sender + " keys=" + keyClass + " probability=" + probability,
+                rule);
     }
 
     private Predicate<StoreRequest> newStoreFilter(FaultKind kind) {
@@ -219,23 +270,25 @@ final class FaultScheduler {
         Operation operation =
                 sampler.chooseValue(Operation.PUT, Operation.PUT, Operation.GET, Operation.LIST, Operation.DELETE);
         KeyClass keyClass = chooseKeyClass();
-        storeFaults.addTrigger(
-                request -> request.operation() == operation && request.keyClass() == keyClass,
-                request -> startProcessFault(kind, request.sender()));
+        (keyClass == KeyClass.LOG ? chooseLogFaults() : storeFaults)
+                .addTrigger(
+                        request -> request.operation() == operation && request.keyClass() == keyClass,
+                        request -> startProcessFault(kind, request.sender()));
     }
 
     /** Causes a takeover from a leader that keeps running, and affects the candidate at one of its steps. */
     private void startFaultOnTakeover(ProcessFault kind) {
-        storeFaults.addTrigger(request -> request.isWriteOf(KeyClass.LOG), segment -> {
+        chooseLogFaults().addTrigger(request -> request.isWriteOf(KeyClass.LOG), segment -> {
             startProcessFault(ProcessFault.PARTITION_FROM_NODES, segment.sender());
 
-            storeFaults.addTrigger(
-                    request -> request.sender() != segment.sender()
-                            && LOG_KEY_CLASSES.contains(request.keyClass())
-                            && (request.keyClass() != KeyClass.LOG
-                                    || request.key().startsWith(StoreInvariants.getShardPrefix(segment.key())))
-                            && sampler.drawBoolean(request.operation() == Operation.PUT ? 0.3 : 0.02),
-                    request -> startProcessFault(kind, request.sender()));
+            (cluster.findZones().isPresent() && sampler.drawBoolean(0.5) ? chooseLogFaults() : storeFaults)
+                    .addTrigger(
+                            request -> request.sender() != segment.sender()
+                                    && LOG_KEY_CLASSES.contains(request.keyClass())
+                                    && (request.keyClass() != KeyClass.LOG
+                                            || request.key().startsWith(StoreInvariants.getShardPrefix(segment.key())))
+                                    && sampler.drawBoolean(request.operation() == Operation.PUT ? 0.3 : 0.02),
+                            request -> startProcessFault(kind, request.sender()));
         });
     }
 
@@ -306,7 +359,12 @@ final class FaultScheduler {
 
     private Cancellable delayStoreRequests(Predicate<StoreRequest> filter) {
         Duration delay = sampler.drawDuration(1000, maxDelayMillis);
-        return storeFaults.addRule(FaultKind.HANG, () -> delay, filter);
+        List<Cancellable> rules = Stream.concat(
+                        Stream.of(cluster.getStore()),
+                        cluster.findZones().stream().flatMap(zones -> zones.getStores().stream()))
+                .map(store -> store.getFaults().addRule(FaultKind.HANG, () -> delay, filter))
+                .toList();
+        return () -> rules.forEach(Cancellable::cancel);
     }
 
     private void skewClock(SimulatedProcess process) {

@@ -6,6 +6,8 @@ import io.varve.server.Node;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeRuntime;
 import io.varve.simulator.LatencyModel;
+import io.varve.simulator.LatencyProfile;
+import io.varve.storage.ObjectStore;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.Testbed;
 import io.varve.testkit.Trace;
@@ -18,8 +20,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -34,11 +39,13 @@ final class SimulatedCluster {
     private final Testbed testbed;
     private final VirtualStore store;
     private final VirtualNetwork network;
+    private final StreamInvariants streamInvariants;
     private final RefusalInvariant refusalInvariant;
     private final FailureInvariant failureInvariant;
     private final Map<SimulatedProcess, Node> nodesByProcess = new HashMap<>();
     private final List<SimulatedProcess> nodes = new ArrayList<>();
     private final Map<String, SimulatedProcess> processesByHost = new TreeMap<>();
+    private @Nullable SimulatedZones zones;
 
     SimulatedCluster(
             VirtualEnvironment environment,
@@ -53,11 +60,37 @@ final class SimulatedCluster {
                 trace,
                 request -> storeLatency.sampleNanos(request.operation(), 0, 1, environment.getRandom()));
         store = testbed.store();
-        store.setObserver(new StoreInvariants(store.getObjects(), trace));
+        streamInvariants = new StreamInvariants(trace);
+        store.setObserver(new StoreInvariants(store.getObjects(), trace, streamInvariants));
         network = testbed.network();
         refusalInvariant = new RefusalInvariant(trace);
         failureInvariant = new FailureInvariant(trace);
         LogInterceptor.installOnce();
+    }
+
+    /** Adds zonal stores, which most nodes that start afterwards use. */
+    SimulatedZones addZones(Supplier<LatencyProfile> profiles) {
+        zones = new SimulatedZones(environment, trace, streamInvariants, profiles);
+        return zones;
+    }
+
+    Optional<SimulatedZones> findZones() {
+        return Optional.ofNullable(zones);
+    }
+
+    /** Returns the connection of {@code process} to the main store and the zones. */
+    ObjectStore connectStores(SimulatedProcess process) {
+        return openStores(target -> target.connect(process));
+    }
+
+    /** Returns the main store and the zones, without latency or faults. */
+    ObjectStore getStoredObjects() {
+        return openStores(VirtualStore::getObjects);
+    }
+
+    private ObjectStore openStores(Function<VirtualStore, ObjectStore> connector) {
+        ObjectStore mainStore = connector.apply(store);
+        return zones == null ? mainStore : zones.attachZones(mainStore, connector);
     }
 
     /** Starts a node under a new address. */
@@ -78,8 +111,11 @@ final class SimulatedCluster {
     private SimulatedProcess startNode(int index) {
         SimulatedProcess process = startProcess("node" + index);
         NodeRuntime runtime = new NodeRuntime(
-                process.getEnvironment(), store.connect(process), network.connect(process), process.getAddress());
-        process.execute(() -> Node.open(runtime, nodeOptions)
+                process.getEnvironment(), connectStores(process), network.connect(process), process.getAddress());
+        NodeOptions options = zones == null
+                ? nodeOptions
+                : nodeOptions.withEngineOptions(nodeOptions.engineOptions().withLogStores(zones.drawLogStores()));
+        process.execute(() -> Node.open(runtime, options)
                 .whenComplete((node, error) -> process.execute(() -> {
                     if (error != null) {
                         LoggerFactory.getLogger(SimulatedCluster.class)

@@ -5,6 +5,7 @@ import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.simulator.LatencyProfile;
 import io.varve.testkit.Sampler;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.Trace;
@@ -35,6 +36,7 @@ public final class Simulation {
     private static final Duration START_DURATION = Duration.ofMillis(1200);
     private static final Duration HEALED_DURATION = Duration.ofSeconds(1);
     private static final Duration AUDIT_DELAY = Duration.ofSeconds(8);
+    private static final int ZONAL_SEED_INTERVAL = 4;
     private static final int CONVERGENCE_SECONDS = 120;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(15);
 
@@ -58,6 +60,10 @@ public final class Simulation {
         sampler = new Sampler(environment.getRandom());
         settings = SimulationSettings.drawSettings(sampler);
         cluster = new SimulatedCluster(environment, settings.nodeOptions(), settings.storeLatency(), tracePrinter);
+        if (Math.floorMod(seed, ZONAL_SEED_INTERVAL) == ZONAL_SEED_INTERVAL - 1) {
+            // A slow zone often lacks the last segments when their writer dies.
+            cluster.addZones(() -> sampler.chooseValue(LatencyProfile.EXPRESS, LatencyProfile.S3));
+        }
         trace = cluster.getTrace();
         recorder = new Recorder("harness", environment::nanoTime, history);
     }
@@ -114,7 +120,7 @@ public final class Simulation {
     /** Fsck must not mistake concurrent reclamation for a loss. Store faults can make it fail or report corruption. */
     private void startOnlineFsck() {
         SimulatedProcess process = cluster.startProcess("fsck");
-        Fsck.checkStore(cluster.getStore().connect(process), process.getEnvironment())
+        Fsck.checkStore(cluster.connectStores(process), process.getEnvironment())
                 .whenComplete((report, error) -> {
                     if (error != null) {
                         LOGGER.warn(
@@ -164,11 +170,7 @@ public final class Simulation {
     private void auditReclamation() {
         environment.runFor(AUDIT_DELAY);
         StoreAuditor auditor = new StoreAuditor(
-                newReader(),
-                settings.workload().getDatabaseNames(),
-                cluster.getStore().getObjects(),
-                environment,
-                recorder);
+                newReader(), settings.workload().getDatabaseNames(), cluster.getStoredObjects(), environment, recorder);
         awaitStep("The store audit", auditor.auditReclamation());
         if (sampler.drawBoolean(0.2)) {
             checkGarbageCollection();
@@ -177,8 +179,7 @@ public final class Simulation {
 
     private void checkGarbageCollection() {
         for (int round = 0; round < STEP_TIMEOUT.dividedBy(AUDIT_DELAY); round++) {
-            FsckReport report =
-                    environment.await(Fsck.checkStore(cluster.getStore().getObjects(), environment));
+            FsckReport report = environment.await(Fsck.checkStore(cluster.getStoredObjects(), environment));
             if (report.garbageObjectCount() <= MAX_GARBAGE_COUNT) {
                 return;
             }

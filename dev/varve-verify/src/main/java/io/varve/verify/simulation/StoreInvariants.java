@@ -32,10 +32,10 @@ final class StoreInvariants implements VirtualStore.Observer {
 
     private record PublishedRoot(RootFooter footer, int runCount, Set<String> files) {}
 
-    StoreInvariants(MemoryObjectStore objects, Trace trace) {
+    StoreInvariants(MemoryObjectStore objects, Trace trace, StreamInvariants streams) {
         this.objects = objects;
         this.trace = trace;
-        this.streams = new StreamInvariants(trace);
+        this.streams = streams;
     }
 
     @Override
@@ -59,7 +59,7 @@ final class StoreInvariants implements VirtualStore.Observer {
         }
         trace.countEvent("deleted", KeyClass.classifyKey(key));
         trace.recordEvent(key.hashCode(), () -> "store: deleted " + key);
-        streams.checkDeletion(key);
+        streams.checkDeletion(objects, key);
         String prefix = getShardPrefix(key);
         PublishedRoot root = rootsByShardPrefix.get(prefix);
         if (root != null && root.files().contains(key.substring(prefix.length()))) {

@@ -1,21 +1,30 @@
 package io.varve.verify.simulation;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import io.varve.engine.format.LogExtent;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.RootFooter;
 import io.varve.engine.format.SegmentFooter;
 import io.varve.engine.format.StreamFooter;
+import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.store.Footer;
+import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.stream.StreamLayout;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
 import io.varve.testkit.Message;
 import io.varve.testkit.Trace;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Remembers every segment that ever took effect, and checks stream records, roots and deletions against that true log. */
 final class StreamInvariants {
@@ -32,6 +41,34 @@ final class StreamInvariants {
         final Multiset<Long> sealedKeysBySlot = HashMultiset.create();
         StreamFooter record = StreamFooter.getDefaultInstance();
         long firstEmptySlot;
+
+        // Empty unless the stream is zonal. A zone counts only while it has the stream's marker.
+        final Map<String, String> markerKeysByZone = new HashMap<>();
+        final Map<ObjectStore, String> urisByZone = new HashMap<>();
+        final SetMultimap<Long, String> copyZonesBySlot = HashMultimap.create();
+        final SetMultimap<Long, ObjectStore> sealZonesBySlot = HashMultimap.create();
+        final Set<Long> mainStoreSlots = new HashSet<>();
+
+        void addMainStoreCopy(long slot) {
+            mainStoreSlots.add(slot);
+        }
+
+        boolean isZonal() {
+            return !markerKeysByZone.isEmpty();
+        }
+
+        boolean isInLog(long slot) {
+            return isZonal()
+                    ? copyZonesBySlot.get(slot).size() >= 2
+                            || (slot < record.getEndSlot() && mainStoreSlots.contains(slot))
+                    : mainStoreSlots.contains(slot);
+        }
+
+        boolean isSealed(long slot) {
+            return isZonal()
+                    ? sealZonesBySlot.get(slot).size() >= 2
+                    : sealedKeysBySlot.count(slot) >= StreamLayout.KEYS_PER_SLOT;
+        }
     }
 
     StreamInvariants(Trace trace) {
@@ -48,20 +85,76 @@ final class StreamInvariants {
                         key,
                         getStream(streamId),
                         StoreInvariants.decodeFooter(key, object).parse(ObjectType.STREAM, StreamFooter.parser())));
+        StreamLayout.parseZonesKey(key)
+                .ifPresent(streamId -> StoreInvariants.decodeFooter(key, object)
+                        .parse(ObjectType.STREAM_ZONES, ZonesFooter.parser())
+                        .getZonesList()
+                        .forEach(zone -> getStream(streamId)
+                                .markerKeysByZone
+                                .put(zone.getUri(), StreamLayout.getMarkerKey(zone.getMarker()))));
         StreamLayout.parseSlotKey(key)
                 .ifPresent(id -> checkSlot(
-                        id, StoreInvariants.decodeFooter(StreamLayout.getSlotKey(id.streamId(), id.slot()), object)));
+                        id,
+                        TrueStream::addMainStoreCopy,
+                        StoreInvariants.decodeFooter(StreamLayout.getSlotKey(id.streamId(), id.slot()), object)));
     }
 
-    void checkDeletion(String key) {
+    void checkZoneWrite(String uri, ObjectStore zone, String key, StoredObject object) {
         StreamLayout.parseSlotKey(key).ifPresent(id -> {
-            StreamFooter record = getStream(id.streamId()).record;
+            TrueStream stream = getStream(id.streamId());
+            stream.urisByZone.put(zone, uri);
+            if (!hasMarker(stream, uri, zone)) {
+                return;
+            }
+            Footer footer = StoreInvariants.decodeFooter(key, object);
+            if (footer.type() == ObjectType.SEAL) {
+                stream.sealZonesBySlot.put(id.slot(), zone);
+            } else {
+                trace.addCount("engine.zonal_copies", 1);
+                checkSlot(id, (ignored, slot) -> stream.copyZonesBySlot.put(slot, uri), footer);
+            }
+        });
+    }
+
+    void checkDeletion(ObjectStore store, String key) {
+        StreamLayout.parseSlotKey(key).ifPresent(id -> {
+            TrueStream stream = getStream(id.streamId());
+            StreamFooter record = stream.record;
+            if (stream.isZonal()
+                    && record.hasEndSlot()
+                    && id.slot() == record.getEndSlot()
+                    && isDeletableAtEnd(stream, store, key)) {
+                return;
+            }
             if (id.slot() >= record.getTrimSlot() && !(record.hasEndSlot() && id.slot() > record.getEndSlot())) {
                 trace.addViolation(
                         "NEEDED_SLOT_DELETED",
                         "'" + key + "' was deleted under the record " + Message.formatProto(record) + " (S5, S7)");
             }
         });
+    }
+
+    /** A late deletion of a segment can hit a seal that has replaced it, which must not be one of the two that count. */
+    private static boolean isDeletableAtEnd(TrueStream stream, ObjectStore store, String key) {
+        if (store.get(key, ByteRange.all())
+                .join()
+                .filter(object -> object.objectSize() == ObjectFormat.TRAILER_BYTES)
+                .isEmpty()) {
+            return true;
+        }
+        String uri = stream.urisByZone.get(store);
+        if (uri == null || !hasMarker(stream, uri, store)) {
+            return true;
+        }
+        Set<ObjectStore> sealZones = stream.sealZonesBySlot.get(stream.record.getEndSlot());
+        sealZones.remove(store);
+        return sealZones.size() >= 2;
+    }
+
+    private static boolean hasMarker(TrueStream stream, String uri, ObjectStore zone) {
+        return zone.get(Objects.requireNonNull(stream.markerKeysByZone.get(uri)), ByteRange.all())
+                .join()
+                .isPresent();
     }
 
     void checkRoot(int shard, RootFooter root) {
@@ -89,7 +182,7 @@ final class StreamInvariants {
         }
     }
 
-    private void checkSlot(StreamLayout.SlotId id, Footer footer) {
+    private void checkSlot(StreamLayout.SlotId id, BiConsumer<TrueStream, Long> copyRecorder, Footer footer) {
         TrueStream stream = getStream(id.streamId());
         if (footer.type() == ObjectType.SEAL) {
             stream.sealedKeysBySlot.add(id.slot());
@@ -116,20 +209,29 @@ final class StreamInvariants {
             }
         }
         stream.segments.putIfAbsent(id.slot(), segment);
-        for (SegmentFooter next; (next = stream.segments.get(stream.firstEmptySlot)) != null; stream.firstEmptySlot++) {
-            next.getSectionsList().forEach(section -> lastSections.put(section.getShard(), section));
+        copyRecorder.accept(stream, id.slot());
+        extendLog(stream);
+    }
+
+    private void extendLog(TrueStream stream) {
+        for (; stream.isInLog(stream.firstEmptySlot); stream.firstEmptySlot++) {
+            Objects.requireNonNull(stream.segments.get(stream.firstEmptySlot))
+                    .getSectionsList()
+                    .forEach(section -> lastSections.put(section.getShard(), section));
         }
     }
 
     private void checkRecord(String key, TrueStream stream, StreamFooter record) {
         StreamFooter previous = stream.record;
         stream.record = record;
+        long confirmedSlot = stream.firstEmptySlot;
+        extendLog(stream);
+        trace.addCount("engine.slots_included_by_main_copy", stream.firstEmptySlot - confirmedSlot);
         String description =
                 "'" + key + "' changed from " + Message.formatProto(previous) + " to " + Message.formatProto(record);
         trace.recordEvent(0, () -> "store: " + description);
         if (record.hasEndSlot()
-                ? record.getEndSlot() != stream.firstEmptySlot
-                        || stream.sealedKeysBySlot.count(record.getEndSlot()) < StreamLayout.KEYS_PER_SLOT
+                ? record.getEndSlot() != stream.firstEmptySlot || !stream.isSealed(record.getEndSlot())
                 : previous.hasEndSlot()) {
             trace.addViolation("FALSE_END", description + ", but that is not the first sealed slot (S4)");
         }

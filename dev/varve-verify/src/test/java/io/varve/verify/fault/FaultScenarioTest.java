@@ -25,7 +25,7 @@ class FaultScenarioTest {
     @Execution(ExecutionMode.CONCURRENT)
     void keepsPromises(Scenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         FaultTestOptions options =
-                new FaultTestOptions(scenario, Duration.ofSeconds(4), 1, 4, LatencyProfile.EXPRESS, directory);
+                new FaultTestOptions(scenario, Duration.ofSeconds(4), 1, 4, LatencyProfile.EXPRESS, 0, directory);
 
         History history = FaultTestRun.recordHistory(options, message -> {});
         history.writeTo(directory.resolve("history.jsonl"));

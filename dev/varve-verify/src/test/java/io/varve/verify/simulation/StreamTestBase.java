@@ -46,7 +46,8 @@ abstract class StreamTestBase implements Scenario {
             NodeOptions.DEFAULT,
             new LatencyModel(LatencyProfile.EXPRESS),
             Boolean.getBoolean("varve.trace") ? System.out::println : null);
-    final ObjectStore objects = cluster.getStore().getObjects();
+    final SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+    final ObjectStore objects = cluster.getStoredObjects();
 
     private final ObjectFormat format = environment
             .await(ClusterIdentity.readOrCreate(
@@ -106,15 +107,27 @@ abstract class StreamTestBase implements Scenario {
     final class Host implements ShardListener {
         final SimulatedProcess process;
         final StoreConnection connection;
+        final List<StoreConnection> zoneConnections;
         final List<Shard> shards;
 
         Host(String name) {
+            this(name, List.of());
+        }
+
+        Host(String name, List<String> logStores) {
             process = cluster.startProcess(name);
             connection = cluster.getStore().connect(process);
+            zoneConnections = zones.getStores().stream()
+                    .map(zone -> zone.connect(process))
+                    .toList();
             ShardContext context = new ShardContext(
-                    new StoreClient(connection, format, process.getEnvironment()),
+                    new StoreClient(
+                            connection,
+                            format,
+                            process.getEnvironment(),
+                            uri -> zoneConnections.get(SimulatedZones.URIS.indexOf(uri))),
                     new IndexCache(1 << 20, process.getEnvironment()),
-                    OPTIONS,
+                    OPTIONS.withLogStores(logStores),
                     name,
                     name);
             shards = List.of(new Shard(context, 0, this), new Shard(context, 1, this));
@@ -135,6 +148,12 @@ abstract class StreamTestBase implements Scenario {
         void createDatabase(int shard) {
             takeOver(shard);
             awaitVersion(sendRequest(shard, newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance())));
+        }
+
+        void holdSlotWrites(int... zoneIndexes) {
+            for (int index : zoneIndexes) {
+                zoneConnections.get(index).holdRequests("put log/.*");
+            }
         }
 
         void holdCheckpoints() {

@@ -1,0 +1,69 @@
+package io.varve.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.varve.server.Startup;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ConditionNotEnforcedException;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStores;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoreProbe;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Refuses log stores that ignore write conditions or share their keys. A node must start during a zone's outage, so a store that fails passes. */
+final class LogStoreCheck {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogStoreCheck.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private LogStoreCheck() {}
+
+    static void checkLogStores(String mainUri, ObjectStore mainStore, List<String> uris) {
+        checkArgument(!uris.contains(mainUri), "--log-store '%s' is also --store", mainUri);
+        checkRemainingStores(Map.of(mainUri, mainStore), uris);
+    }
+
+    private static void checkRemainingStores(Map<String, ObjectStore> checkedStores, List<String> uris) {
+        if (uris.isEmpty()) {
+            return;
+        }
+        String uri = uris.get(0);
+        Map<String, ObjectStore> availableStores = new HashMap<>(checkedStores);
+        try (ObjectStore store = ObjectStores.open(URI.create(uri))) {
+            try {
+                Startup.awaitResult(StoreProbe.verifyConditions(store, "probe/", new Random()), TIMEOUT);
+                checkDistinct(uri, store, checkedStores);
+                availableStores.put(uri, store);
+            } catch (ConditionNotEnforcedException e) {
+                throw new IllegalArgumentException("--log-store '" + uri + "' is unsafe. " + e.getMessage(), e);
+            } catch (StorageException e) {
+                LOGGER.warn("The log store '{}' could not be checked: {}", uri, e.getMessage());
+            }
+            checkRemainingStores(availableStores, uris.subList(1, uris.size()));
+        }
+    }
+
+    private static void checkDistinct(String uri, ObjectStore store, Map<String, ObjectStore> otherStores) {
+        String key = "probe/" + UUID.randomUUID();
+        Startup.awaitResult(store.putIfAbsent(key, ByteBuffer.allocate(1)), TIMEOUT);
+        try {
+            otherStores.forEach((otherUri, other) -> checkArgument(
+                    Startup.awaitResult(other.get(key, ByteRange.all()), TIMEOUT)
+                            .isEmpty(),
+                    "--log-store '%s' is the same store as '%s'",
+                    uri,
+                    otherUri));
+        } finally {
+            Startup.awaitResult(store.delete(List.of(key)), TIMEOUT);
+        }
+    }
+}

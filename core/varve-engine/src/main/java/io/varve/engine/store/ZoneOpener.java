@@ -1,0 +1,15 @@
+package io.varve.engine.store;
+
+import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStores;
+import java.net.URI;
+
+/** Opens the zonal stores that log streams name. A main store implements it to replace the adapters, as in a simulation. */
+public interface ZoneOpener {
+    /** Returns a store that the caller closes. */
+    ObjectStore openZone(String uri);
+
+    static ZoneOpener forStore(ObjectStore mainStore) {
+        return mainStore instanceof ZoneOpener opener ? opener : uri -> ObjectStores.open(URI.create(uri));
+    }
+}

@@ -1,0 +1,40 @@
+package io.varve.engine.store;
+
+import com.google.common.cache.CacheBuilder;
+import io.varve.engine.format.ZonesFooter;
+import io.varve.protocol.runtime.Environment;
+import io.varve.storage.StorageException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A process's connections to zonal stores. Each has its own latency statistics and retry budget. Thread-safe. */
+final class ZoneRegistry {
+    private static final int MAX_CACHED_STREAM_COUNT = 16_384;
+
+    final Map<Long, ZonesFooter> zonesByStream = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED_STREAM_COUNT)
+            .<Long, ZonesFooter>build()
+            .asMap();
+
+    private final ZoneOpener opener;
+    private final Map<String, StoreClient> clientsByUri = new HashMap<>();
+    private boolean isClosed;
+
+    ZoneRegistry(ZoneOpener opener) {
+        this.opener = opener;
+    }
+
+    synchronized StoreClient getClient(String uri, ObjectFormat format, Environment environment) {
+        if (isClosed) {
+            throw new StorageException("The store client is closed", null);
+        }
+        return clientsByUri.computeIfAbsent(
+                uri, ignored -> new StoreClient(new BoundedStore(opener.openZone(uri)), format, environment));
+    }
+
+    synchronized void closeStores() {
+        isClosed = true;
+        clientsByUri.values().forEach(client -> client.getStore().close());
+        clientsByUri.clear();
+    }
+}

@@ -1,0 +1,112 @@
+package io.varve.engine.stream;
+
+import io.varve.engine.format.ZonesFooter;
+import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.StorageException;
+import io.varve.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates and reads the immutable list of a zonal stream's stores. */
+public final class StreamZones {
+    public static final int ZONE_COUNT = 3;
+    static final int QUORUM_SIZE = 2;
+
+    private static final int SUFFIX_BYTES = 2048;
+    private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(1);
+
+    private StreamZones() {}
+
+    /** Writes a fresh marker to each of {@code uris}, and fails unless all are confirmed. */
+    static CompletableFuture<List<Zone>> createMarkers(StoreClient store, List<String> uris) {
+        return CompletableFuture.completedFuture(uris)
+                .thenComposeAsync(
+                        ignored -> {
+                            List<Zone> zones = uris.stream()
+                                    .map(uri -> new Zone(
+                                            uri,
+                                            store.newZoneChild(uri),
+                                            store.getEnvironment().getRandom().nextLong()))
+                                    .toList();
+                            List<CompletableFuture<Zone>> writes =
+                                    zones.stream().map(StreamZones::writeMarker).toList();
+                            return Futures.collectResults(writes)
+                                    .whenCompleteAsync(
+                                            (result, error) -> {
+                                                if (error != null) {
+                                                    writes.forEach(write -> write.thenCompose(zone ->
+                                                            zone.store().deleteObjects(List.of(zone.getMarkerKey()))));
+                                                }
+                                            },
+                                            store.getEventLoop());
+                        },
+                        store.getEventLoop());
+    }
+
+    /** S8: sends one attempt only, because a second could arrive after the zone has lost its data. */
+    private static CompletableFuture<Zone> writeMarker(Zone zone) {
+        CompletableFuture<Zone> write = zone.store()
+                .getStore()
+                .putIfAbsent(zone.getMarkerKey(), ByteBuffer.allocate(1))
+                .thenApply(result -> {
+                    if (result instanceof WriteResult.Applied) {
+                        return zone;
+                    }
+                    throw new StorageException(
+                            "The log store '" + zone.uri() + "' did not confirm a write: " + result, null);
+                });
+        zone.store().limitWriteDuration(write, zone.getMarkerKey() + "' in '" + zone.uri(), MARKER_TIMEOUT);
+        return write;
+    }
+
+    static CompletableFuture<Void> writeZones(StoreClient store, long streamId, List<Zone> zones) {
+        ZonesFooter.Builder builder = ZonesFooter.newBuilder();
+        zones.forEach(zone -> builder.addZonesBuilder().setUri(zone.uri()).setMarker(zone.marker()));
+        ZonesFooter footer = builder.build();
+        String key = StreamLayout.getZonesKey(streamId);
+        ByteBuffer object =
+                store.getFormat().encodeObject(key, ObjectType.STREAM_ZONES, List.of(), footer.toByteString());
+        return store.createObject(key, object, Priority.CRITICAL).thenAccept(token -> {
+            if (token.isEmpty()) {
+                throw new CorruptObjectException(key, "was created by another writer");
+            }
+            store.getZonesByStream().put(streamId, footer);
+        });
+    }
+
+    /** Returns the zones of {@code streamId}, with clients that are children of {@code store}. */
+    static CompletableFuture<List<Zone>> readZones(StoreClient store, long streamId) {
+        return readFooter(store, streamId)
+                .thenApply(footer -> footer.getZonesList().stream()
+                        .map(zone -> new Zone(zone.getUri(), store.newZoneChild(zone.getUri()), zone.getMarker()))
+                        .toList());
+    }
+
+    static CompletableFuture<List<String>> readUris(StoreClient store, long streamId) {
+        return readFooter(store, streamId)
+                .thenApply(footer -> footer.getZonesList().stream()
+                        .map(ZonesFooter.Zone::getUri)
+                        .toList());
+    }
+
+    private static CompletableFuture<ZonesFooter> readFooter(StoreClient store, long streamId) {
+        ZonesFooter cached = store.getZonesByStream().get(streamId);
+        if (cached != null) {
+            return CompletableFuture.completedFuture(cached);
+        }
+        String key = StreamLayout.getZonesKey(streamId);
+        return store.readFooter(key, SUFFIX_BYTES, Priority.FOREGROUND).thenApply(stored -> {
+            ZonesFooter footer = stored.orElseThrow(() -> new MissingObjectException(key))
+                    .parse(ObjectType.STREAM_ZONES, ZonesFooter.parser());
+            store.getZonesByStream().put(streamId, footer);
+            return footer;
+        });
+    }
+}

@@ -1,0 +1,181 @@
+package io.varve.engine.stream;
+
+import com.google.protobuf.ByteString;
+import io.varve.engine.format.SegmentFooter;
+import io.varve.engine.store.Footer;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ByteRange;
+import io.varve.storage.StorageException;
+import io.varve.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Slots with one key in each of three zonal stores (S8 to S10). Confined to the event loop of its store client. */
+final class ZonalSlots implements Slots {
+    private static final long MIN_REPROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** A live writer completes a slot well within the sum of the delays. */
+    private static final long MAX_REPROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
+
+    private static final int SEAL_BATCH_SIZE = 32;
+
+    private final StoreClient store;
+    private final long streamId;
+    private final SuffixEstimator suffixEstimator = new SuffixEstimator();
+    private @Nullable CompletableFuture<List<Zone>> zonesRead;
+    private Zone.@Nullable LostException zoneLoss;
+
+    ZonalSlots(StoreClient store, long streamId) {
+        this.store = store;
+        this.streamId = streamId;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> writeSegment(
+            long slot, List<ByteString> blocks, SegmentFooter footer, Priority priority) {
+        // Only a new stream, with new markers, tolerates the failure of another zone.
+        if (zoneLoss != null) {
+            return CompletableFuture.failedFuture(zoneLoss);
+        }
+        String key = StreamLayout.getSlotKey(streamId, slot);
+        ByteBuffer object =
+                store.getFormat().encodeObject(key, ObjectType.STREAM_SEGMENT, blocks, footer.toByteString());
+        return loadZones().thenCompose(zones -> {
+            ZoneVote vote = new ZoneVote();
+            for (Zone zone : zones) {
+                vote.addReply(zone, createObject(zone, key, object, vote).thenApply(token -> token.map(own -> footer)))
+                        .whenComplete((ignored, error) -> {
+                            if (error != null && Futures.unwrapCause(error) instanceof Zone.LostException loss) {
+                                zoneLoss = loss;
+                            }
+                        });
+            }
+            vote.tie.thenRun(() -> vote.majority.complete(Optional.empty()));
+            return vote.majority.thenApply(Optional::isPresent);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Optional<SegmentFooter>> probeSlot(long slot) {
+        return loadZones()
+                .thenCompose(
+                        zones -> probeKey(zones, StreamLayout.getSlotKey(streamId, slot), MIN_REPROBE_DELAY_NANOS));
+    }
+
+    private CompletableFuture<Optional<SegmentFooter>> probeKey(List<Zone> zones, String key, long delayNanos) {
+        ZoneVote vote = new ZoneVote();
+        zones.forEach(zone -> vote.addReply(zone, readKey(zone.store(), key)));
+        vote.tie.thenRun(() -> store.getEventLoop().schedule(delayNanos, () -> {
+            if (delayNanos >= MAX_REPROBE_DELAY_NANOS) {
+                vote.majority.completeExceptionally(new UndecidedSlotException(key));
+            } else if (!vote.majority.isDone()) {
+                Futures.propagateResult(probeKey(zones, key, 2 * delayNanos), vote.majority);
+            }
+        }));
+        return vote.majority;
+    }
+
+    @Override
+    public CompletableFuture<Optional<SegmentFooter>> readSegment(long slot) {
+        return CopySearch.findCopy(store, streamId, source -> readKey(source, StreamLayout.getSlotKey(streamId, slot)));
+    }
+
+    /** S9: another candidate can publish an earlier end, so {@code walker} must not take the included segments as durable. */
+    @Override
+    public CompletableFuture<Long> sealSlots(long firstSlot, Walker walker) {
+        return loadZones().thenCompose(zones -> sealBatch(zones, firstSlot));
+    }
+
+    private CompletableFuture<Long> sealBatch(List<Zone> zones, long firstSlot) {
+        List<CompletableFuture<Boolean>> seals = LongStream.range(firstSlot, firstSlot + SEAL_BATCH_SIZE)
+                .mapToObj(slot -> sealKey(zones, StreamLayout.getSlotKey(streamId, slot)))
+                .toList();
+        return findSealedSlot(zones, firstSlot, seals.iterator());
+    }
+
+    private CompletableFuture<Long> findSealedSlot(
+            List<Zone> zones, long slot, Iterator<CompletableFuture<Boolean>> seals) {
+        return seals.hasNext()
+                ? seals.next()
+                        .thenCompose(isSealed -> isSealed
+                                ? CompletableFuture.completedFuture(slot)
+                                : findSealedSlot(zones, slot + 1, seals))
+                : sealBatch(zones, slot);
+    }
+
+    /** Returns true if two zones hold a seal, or false once the segment survives the loss of a zone. */
+    private CompletableFuture<Boolean> sealKey(List<Zone> zones, String key) {
+        ByteBuffer seal = store.getFormat().encodeObject(key, ObjectType.SEAL, List.of(), ByteString.EMPTY);
+        ZoneVote vote = new ZoneVote();
+        for (Zone zone : zones) {
+            vote.addReply(
+                    zone,
+                    createObject(zone, key, seal, vote)
+                            .thenCompose(token -> token.isPresent()
+                                    ? CompletableFuture.completedFuture(Optional.empty())
+                                    : readKey(zone.store(), key)));
+        }
+        vote.tie.thenAccept(holder -> Futures.propagateResult(copyToMainStore(holder, key), vote.majority));
+        return vote.majority.thenApply(Optional::isEmpty);
+    }
+
+    /** Reads the segment twice, because the footer's checksum does not cover its blocks. */
+    private CompletableFuture<Optional<SegmentFooter>> copyToMainStore(Zone holder, String key) {
+        return readWholeObject(holder, key)
+                .thenCombine(readWholeObject(holder, key), (first, second) -> {
+                    if (!first.equals(second) || first.bytes().remaining() != first.objectSize()) {
+                        throw new StorageException(
+                                "Two reads of '" + key + "' did not return the same complete object", null);
+                    }
+                    return first;
+                })
+                .thenCompose(object -> {
+                    Footer footer = store.getFormat().decodeFooter(key, object);
+                    if (footer.type() == ObjectType.SEAL) {
+                        throw newDeletedException(key);
+                    }
+                    SegmentFooter segment = footer.parse(ObjectType.STREAM_SEGMENT, SegmentFooter.parser());
+                    return store.createObject(key, object.bytes(), Priority.CRITICAL_BULK)
+                            .thenApply(token -> Optional.of(segment));
+                });
+    }
+
+    private static CompletableFuture<StoredObject> readWholeObject(Zone zone, String key) {
+        return zone.store()
+                .readObject(key, ByteRange.all(), Priority.FOREGROUND, Function.identity())
+                .thenApply(object -> object.orElseThrow(() -> newDeletedException(key)));
+    }
+
+    private static StorageException newDeletedException(String key) {
+        return new StorageException("The segment '" + key + "' was deleted while its stream was being sealed", null);
+    }
+
+    /** Retries until {@code vote} is decided. The other zones hide a slow write, so it needs no simultaneous copies. */
+    private static CompletableFuture<Optional<String>> createObject(
+            Zone zone, String key, ByteBuffer bytes, ZoneVote vote) {
+        CompletableFuture<Optional<String>> write = zone.store().createObject(key, bytes, Priority.FOREGROUND);
+        vote.majority.whenComplete((result, error) -> write.cancel(false));
+        return write;
+    }
+
+    private CompletableFuture<Optional<SegmentFooter>> readKey(StoreClient source, String key) {
+        return SingleStoreSlots.readKey(source, key, key, suffixEstimator);
+    }
+
+    private CompletableFuture<List<Zone>> loadZones() {
+        if (zonesRead == null || zonesRead.isCompletedExceptionally()) {
+            zonesRead = StreamZones.readZones(store, streamId);
+        }
+        return zonesRead;
+    }
+}

@@ -1,0 +1,135 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableList;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.stream.StreamLayout;
+import io.varve.protocol.v1.Response;
+import io.varve.simulator.FaultKind;
+import io.varve.storage.ListPage;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** S8 to S10: streams on three zonal stores. */
+final class ZonalLogTest extends StreamTestBase {
+    private static final ImmutableList<String> URIS = SimulatedZones.URIS.subList(0, 3);
+    private static final Duration SLOW_LATENCY = Duration.ofMillis(100);
+
+    private final Host leader = new Host("leader", URIS);
+    private final Host candidate = new Host("candidate", URIS);
+
+    ZonalLogTest() {
+        leader.takeOver(0);
+        runSeconds(40);
+        leader.holdCheckpoints();
+    }
+
+    @Test
+    void oneCopyIsNeitherAcknowledgedNorRead() {
+        leader.holdSlotWrites(1, 2);
+        CompletableFuture<Response> commit = leader.startCommit(0);
+        runSeconds(1);
+        assertThat(commit).isNotDone();
+        reader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+        reader.zoneConnections.get(2).setFixedLatency(SLOW_LATENCY);
+        assertThat(awaitVersion(reader.startStoreRead(0))).isZero();
+
+        leader.zoneConnections.get(1).releaseRequests();
+        assertThat(awaitVersion(commit)).isEqualTo(1);
+    }
+
+    @Test
+    void takeoverCopiesLastRemainingCopyToMainStore() {
+        commitAndLoseCopy();
+        candidate.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+        candidate.connection.holdRequests("put .*/(index|pack)/.*");
+        candidate.takeOver(0);
+        assertThat(candidate.commitBlock(0)).isEqualTo(2);
+
+        zones.emptyZone(1);
+        assertThat(awaitVersion(reader.startStoreRead(0))).isEqualTo(2);
+        assertStoreIsIntact(2);
+    }
+
+    @Test
+    void readerSealsUndecidedSlot() {
+        commitAndLoseCopy();
+        reader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+        assertThat(awaitVersion(reader.startStoreRead(0))).isEqualTo(1);
+    }
+
+    @Test
+    void readOnlyReaderReportsUndecidedSlot() {
+        commitAndLoseCopy();
+        Host readOnly = new Host("");
+        assertThat(environment.await(readOnly.startStoreRead(0)).getFailure().getMessage())
+                .contains("log stores disagree");
+        assertThat(readOnly.connection.usage.writtenBytes).isZero();
+
+        candidate.takeOver(0);
+        assertThat(awaitVersion(readOnly.startStoreRead(0))).isEqualTo(1);
+    }
+
+    @Test
+    void emptiedZoneDoesNotConfirmSealedSlot() {
+        candidate.holdSlotWrites(2);
+        candidate.takeOver(0);
+        zones.emptyZone(0);
+        leader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+        assertThat(environment.await(leader.startCommit(0)).hasFailure()).isTrue();
+    }
+
+    @Test
+    void leaderUsesMainStoreAfterUnconfirmedMarkerAndThenReturnsToZones() {
+        zones.getStores()
+                .get(0)
+                .getFaults()
+                .injectOnce(
+                        FaultKind.APPLIED_LATE,
+                        Duration.ofSeconds(5),
+                        request -> request.key().contains("marker-"));
+        candidate.takeOver(0);
+        assertThat(isStreamZonal(candidate)).isFalse();
+
+        runSeconds(11);
+        candidate.takeOver(0);
+        assertThat(isStreamZonal(candidate)).isTrue();
+    }
+
+    @Test
+    void zonesAreUnneededAfterTheyAreTurnedOff() {
+        leader.commitBlock(0);
+        leader.process.kill();
+        second.takeOver(0);
+        assertThat(second.commitBlock(0)).isEqualTo(2);
+        runSeconds(40);
+        for (int index = 0; index < URIS.size(); index++) {
+            assertThat(zones.getStores()
+                            .get(index)
+                            .getObjects()
+                            .list(StreamLayout.SLOT_PREFIX, null)
+                            .join()
+                            .entries())
+                    .extracting(ListPage.Entry::size)
+                    .containsExactly((long) ObjectFormat.TRAILER_BYTES);
+            zones.emptyZone(index);
+        }
+        assertStoreIsIntact(2);
+    }
+
+    /** Leaves an acknowledged commit of a dead leader in zone 1 only, as the last segment. */
+    private void commitAndLoseCopy() {
+        leader.holdSlotWrites(2);
+        assertThat(leader.commitBlock(0)).isEqualTo(1);
+        leader.process.kill();
+        zones.emptyZone(0);
+    }
+
+    private static boolean isStreamZonal(Host host) {
+        long writtenBytes = host.zoneConnections.get(1).usage.writtenBytes;
+        host.commitBlock(0);
+        return host.zoneConnections.get(1).usage.writtenBytes > writtenBytes;
+    }
+}

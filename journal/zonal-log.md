@@ -1,0 +1,37 @@
+# A log on a quorum of zonal stores
+
+## Problem
+
+A commit waits for one log write. The `s3` profile's median write takes 40 ms, and [hedging](write-policy.md) cannot bring p99 much
+below 60 ms. A single-zone store answers in 6 ms, but alone it would lose commits with its zone.
+
+## Design
+
+Rules S8 to S10 in [guarantees](../docs/guarantees.md): two of three zones confirm a slot, and two seals end a stream. Any two pairs
+share a zone, so a confirmed slot cannot be the end. A zone that returns empty would break that argument, hence the markers.
+The alternatives below were rejected by reasoning, and none was built.
+
+| Choice | Rejected | Reason |
+|---|---|---|
+| One marker for each stream and zone | One for each zone | Nodes would have to agree on it, and on when an emptied zone may get another. Now a new stream is the whole recovery |
+| Read the marker after every reply | Only when the third write is late | The read costs 3% of the write, and a timer would add its delay to exactly the slow commits |
+| A prefix of the stream id marks a zonal stream | Zones in the stream record | A takeover reads the record and the slots in parallel. Reading the record first would add a round trip for clusters without zones |
+| The list of zones is a key under `log/` | Listing the stream records | The collector finds zonal streams with the listing that it already makes |
+| The main store, if a zone is down when a stream opens | A stream on two zones | That stream would stop when either of them fails |
+| A reader seals an undecided slot, after 315 ms of probes | Copying it to a second zone first | Sealing is needed anyway, and a live writer completes the slot itself |
+| Reads of "latest" check the stream record (S6) | Two empty zonal keys | No new rule, but these reads keep the main store's latency. This is worth revisiting |
+
+## What failed
+
+- On one store, a sealer takes each segment that it meets as durable. On zones another candidate can publish a lower end, so the zonal
+  sealer has its own walk, which neither caches segments nor advances the durable slot.
+- The simulation found a stall in 2 of 3,000 seeds. One zone was dead and the marker read of a second had exhausted its retries, so the
+  vote waited for the dead zone's endless retries. A vote now fails 2 s after its first failed zone, and the writer opens a new stream.
+- The first marker keys had a class that the benchmark does not bill. They moved under `streams/`.
+
+## Measurements
+
+One run of `fleet --log-zones 3` at 3,000 commits/s, on a shared machine with a load average above 20, so only an indication: commit
+p50 16 ms and p99 46 ms, with no failure. The main store's writes had p50 43 ms and p99 111 ms, and the simulators' own overhead had p99 7 ms.
+The bill was 0.79 USD per million commits, without marker reads. Segments are paced by time, so it should fall at higher rates.
+The targets, p99 20 ms and 0.35 USD, have not been shown.
