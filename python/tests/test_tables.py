@@ -12,6 +12,8 @@ import pytest
 from local_cluster import LocalCluster
 
 import varve
+from varve._append import Append
+from varve.v1.commit_pb2 import TransactionHandle
 
 
 def read_events(database: varve.Database) -> pa.Table:
@@ -164,3 +166,47 @@ def test_sql_has_duckdb_semantics(database: varve.Database) -> None:
     for query in ["DROP VIEW events", "SELECT 1; SELECT 2", f"FROM read_text('{__file__}')", "FROM absent"]:
         with pytest.raises(duckdb.Error):
             database.sql(query)
+
+
+def test_refuses_objects_that_arrow_would_alter(database: varve.Database) -> None:
+    events = database.get_table("events")
+    noon = dt.datetime(2027, 1, 8, 12)
+    columns: list[list[object]] = [
+        [noon.date(), noon],
+        [noon, noon.replace(tzinfo=dt.UTC)],
+        [{"times": [pd.Timestamp(1)]}],
+        [dt.time(12, tzinfo=dt.UTC)],
+    ]
+
+    for values in columns:
+        for frame in ({"x": values}, pd.DataFrame({"x": values})):
+            with pytest.raises(ValueError, match="cannot hold"):
+                events.append(frame)
+    with pytest.raises(TypeError, match="'city' is one str"):
+        events.append({"city": "Oslo"})
+    assert events.append(pd.DataFrame({"x": [noon.date(), pd.NaT]})).version == 1
+
+
+def test_queries_hugeint_column(database: varve.Database, cluster: LocalCluster) -> None:
+    cluster.run_command("table", "create", database.name, "events", "id=HUGEINT")
+    database.get_table("events").append({"id": [Decimal(10**37)]})
+    assert database.sql("FROM events").to_arrow().to_pydict() == {"id": [10**37]}
+
+
+def test_refuses_staged_rows_of_a_replaced_table(
+    database: varve.Database, cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    database.get_table("events").append({"number": [1], "payload": [b""]})
+    cluster.run_command("table", "rename-column", database.name, "events", "number", "id")
+    stage_chunks = Append._stage_chunks
+
+    async def stage_and_replace_table(append: Append, handle: TransactionHandle, metadata: bytes) -> object:
+        batches = await stage_chunks(append, handle, metadata)
+        cluster.run_command("table", "drop", database.name, "events")
+        cluster.run_command("table", "create", database.name, "events", "id=BIGINT", "number=BIGINT", "payload=BLOB")
+        return batches
+
+    monkeypatch.setattr(Append, "_stage_chunks", stage_and_replace_table)
+    with pytest.raises(varve.RejectedError):
+        database.get_table("events").append(create_large_table())
+    assert read_events(database).num_rows == 0

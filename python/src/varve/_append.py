@@ -13,7 +13,7 @@ from varve.errors import NotFoundError, VersionExpiredError
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
 from varve.v1.commit_pb2 import Commit, TableChange, TransactionHandle
-from varve.v1.read_pb2 import GetSnapshot, ListBlocks
+from varve.v1.read_pb2 import GetSnapshot, ListBlocks, ListHistory
 from varve.v1.rows_pb2 import EncodedRows, EncodeRows
 from varve.v1.service_pb2 import Request, Response
 from varve.v1.transaction_pb2 import AbortTransaction, Batch, BeginTransaction, StageBatch
@@ -48,6 +48,7 @@ class Append:
         self._commit = commit
         self._table = commit.changes[0].table
         self._chunks = chunks
+        self._metadata_version = 0
         self._request = Request()
         self._request.job.retries_conflicts = True
         # A key stores the digest forever, so this text must not change between releases.
@@ -111,11 +112,28 @@ class Append:
             response = await self._job.send_attempt(self._request)
             if not is_unrecorded_conflict(response.failure):
                 return response
+            previous_version = self._metadata_version
             metadata = await self._refresh_metadata()
             if metadata in (b"", change.expected_metadata):
                 return response
+            if await self._job.run_step(self._may_be_replaced(previous_version)):
+                return response
             change.ClearField("metadata")
             commit.transaction.sequence += 1
+
+    async def _may_be_replaced(self, version: int) -> bool:
+        """A table that was replaced after `version` may use the staged blocks' column names for other columns."""
+        while version < self._metadata_version:
+            listing = ListHistory(min_version=version + 1, max_version=self._metadata_version, oldest_first=True)
+            manifests = (await self._send_read(Request(list_history=listing))).history_page.manifests
+            if not manifests:
+                return True
+            for manifest in manifests:
+                version += 1
+                is_dropped = any(delta.dropped and delta.table == self._table for delta in manifest.tables)
+                if is_dropped or manifest.version != version or manifest.HasField("restored_version"):
+                    return True
+        return False
 
     async def _stage_chunks(self, handle: TransactionHandle, metadata: bytes) -> list[EncodedRows]:
         limit = asyncio.Semaphore(_STAGING_CONCURRENCY)
@@ -143,6 +161,7 @@ class Append:
     async def _fetch_metadata(self) -> bytes:
         """Returns empty bytes if the table is absent."""
         version = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot.version
+        self._metadata_version = version
         try:
             listing = await self._send_read(
                 Request(list_blocks=ListBlocks(version=version, table=self._table, limit=1))

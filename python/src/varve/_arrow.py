@@ -2,10 +2,12 @@
 
 import functools
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import pyarrow as pa
+
+from varve._objects import check_objects
 
 _SMALL_FRAME_BYTES = 64 << 10
 _MAX_CHUNK_BYTES = 3_400_000
@@ -27,11 +29,18 @@ def convert_frame(frame: Frame) -> pa.Table | pa.RecordBatch:
         table = frame
     elif pandas is not None and isinstance(frame, pandas.DataFrame):
         levels = [name for name in frame.index.names if name is not None and name not in frame.columns]
-        table = pa.Table.from_pandas(frame.reset_index(levels) if levels else frame, preserve_index=False)
+        frame = frame.reset_index(levels) if levels else frame
+        table = pa.Table.from_pandas(frame, preserve_index=False)
+        for index, (field, dtype) in enumerate(zip(table.schema, frame.dtypes, strict=True)):
+            if pandas.api.types.is_object_dtype(dtype):
+                check_objects(field.name, frame.iloc[:, index], field.type)
     elif polars is not None and isinstance(frame, polars.DataFrame):
         table = frame.to_arrow()
     else:
         table = pa.table(frame)
+        if isinstance(frame, Mapping):
+            for field, values in zip(table.schema, frame.values(), strict=True):
+                check_objects(field.name, values, field.type)
     if table.num_columns == 0:
         raise ValueError("The frame has no column")
     for index, source_type in enumerate(table.schema.types):

@@ -13,6 +13,12 @@ from varve._scan import TableReader
 
 # DuckDB scans the first column if it needs none. No real column has such a long name.
 _PLACEHOLDER = pa.field("_" * 256, pa.bool_())
+_HUGEINT = pa.decimal256(39, 0)
+
+
+def _narrow_field(field: pa.Field) -> pa.Field:
+    """DuckDB reads no decimal of 256 bits. The cast of a value with 39 digits fails."""
+    return field.with_type(pa.decimal128(38, 0)) if field.type == _HUGEINT else field
 
 
 class _Scanner(NamedTuple):
@@ -28,7 +34,7 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
     def __init__(self, reader: TableReader, errors: list[Exception]) -> None:
         self._reader = reader
         self._errors = errors
-        self._schema = reader.schema.insert(0, _PLACEHOLDER)
+        self._schema = pa.schema([_PLACEHOLDER, *map(_narrow_field, reader.schema)])
 
     @property
     def schema(self) -> pa.Schema:
@@ -43,6 +49,8 @@ class _TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
     def _scan_batches(self, columns: list[str]) -> Iterator[pa.RecordBatch]:
         try:
             for batch in self._reader.scan_columns([name for name in columns if name != _PLACEHOLDER.name]):
+                if _HUGEINT in batch.schema.types:
+                    batch = batch.cast(pa.schema(map(_narrow_field, batch.schema)))
                 yield batch.append_column(_PLACEHOLDER, pa.nulls(len(batch), _PLACEHOLDER.type)).select(columns)
         except Exception as error:
             # DuckDB keeps only its text.
