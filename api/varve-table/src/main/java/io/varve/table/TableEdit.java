@@ -8,7 +8,13 @@ import io.varve.client.CommitBuilder;
 import io.varve.client.Snapshot;
 import io.varve.protocol.v1.ColumnBounds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
+import io.varve.client.ChangeFeed;
+import io.varve.client.Database;
+import io.varve.client.VersionExpiredException;
+import io.varve.client.VersionInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -16,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of a transaction on one table, and the version of that table to which they are applied. */
 final class TableEdit {
+    private final Database database;
     private final String name;
     private final PendingBlocks blocks;
     private final List<TableWriter> writers = new ArrayList<>();
@@ -28,7 +35,8 @@ final class TableEdit {
     private @Nullable RowBounds newRowBounds;
     private int newBlockCount;
 
-    TableEdit(String name, PendingBlocks blocks) {
+    TableEdit(Database database, String name, PendingBlocks blocks) {
+        this.database = database;
         this.name = name;
         this.blocks = blocks;
     }
@@ -113,6 +121,15 @@ final class TableEdit {
                 ? TableSnapshot.find(snapshot, name).orElse(null)
                 : TableSnapshot.open(snapshot, name);
         if (previous != null && base != null) {
+            TableSnapshot latest = base;
+            if (!writers.stream().allMatch(writer -> writer.matchesNames(latest))
+                    && !Arrays.equals(previous.getMetadata(), latest.getMetadata())
+                    && mayBeReplaced(previous.getVersion(), latest.getVersion())) {
+                checkColumns();
+                throw new TableException(
+                        "The schema is incompatible: the columns of table '%s' changed, and it may have been replaced or restored"
+                                .formatted(name));
+            }
             for (TableSchema schema : listSelectingSchemas()) {
                 if (!base.mapToStoredColumns(schema).equals(previous.mapToStoredColumns(schema))) {
                     throw new TableException(
@@ -187,6 +204,23 @@ final class TableEdit {
 
     void close() {
         writers.forEach(TableWriter::close);
+    }
+
+    /** A stored name identifies a renamed column only within one table, and not in a new table of the same name. */
+    private boolean mayBeReplaced(long previousVersion, long latestVersion) {
+        try {
+            ChangeFeed feed = database.watch(previousVersion);
+            for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < latestVersion; ) {
+                VersionInfo version = versions.next();
+                if (version.restoredVersion().isPresent()
+                        || version.changes().stream().anyMatch(change -> change.dropped() && change.table().equals(name))) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (VersionExpiredException e) {
+            return true;
+        }
     }
 
     private List<ColumnBounds> addKeyHashes(List<ColumnBounds> bounds, boolean coverOnlyUpsert) {

@@ -150,7 +150,7 @@ public final class TableTransaction implements AutoCloseable {
     }
 
     private TableEdit getEdit(String table) {
-        return edits.computeIfAbsent(table, name -> new TableEdit(name, blocks));
+        return edits.computeIfAbsent(table, name -> new TableEdit(job.getDatabase(), name, blocks));
     }
 
     private Snapshot getSnapshot() {

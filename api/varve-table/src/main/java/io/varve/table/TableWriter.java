@@ -71,6 +71,14 @@ public final class TableWriter {
         base.checkStoredColumns(schema, storedColumns);
     }
 
+    /** Returns whether {@code base} reads each written column under its written name. */
+    boolean matchesNames(TableSnapshot base) {
+        return schema.columns().stream()
+                .flatMap(column -> base.getStoredSchema().findStoredColumn(column).stream())
+                .toList()
+                .equals(storedColumns);
+    }
+
     void close() {
         writer.close();
     }

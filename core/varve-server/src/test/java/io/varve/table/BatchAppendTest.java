@@ -111,6 +111,21 @@ class BatchAppendTest {
     }
 
     @Test
+    void refusesRowsWhoseStoredNameBelongsToAnotherColumnOfANewTable() {
+        appendValue(table, "a", "1", WriteOptions.DEFAULT);
+        table.renameColumn("a", "b", WriteOptions.DEFAULT);
+
+        try (TableAppender appender = table.newAppender(createSchema("b"), null);
+                VectorSchemaRoot rows = createRows("b", "2")) {
+            appender.appendRows(rows);
+            table.drop(WriteOptions.DEFAULT);
+            appendValue(table, "a", "3", WriteOptions.DEFAULT);
+            assertThatThrownBy(() -> appender.commit(WriteOptions.DEFAULT)).hasMessageContaining("replaced");
+        }
+        assertThat(readColumn("a")).containsExactly("3");
+    }
+
+    @Test
     void appendsMoreThanOneBlock() {
         String value = "x".repeat(BlockBuilder.TARGET_BYTES);
         try (VectorSchemaRoot rows = createRows("a", "1")) {
