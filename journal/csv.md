@@ -27,8 +27,9 @@ had 4 cores of a busy machine, so these three alternating runs are only an indic
 The Parquet import has no CSV parser, so about 2 of the 5.7 added CPU seconds belong to other changes, such as the
 [column encoding](column-encoding.md) that shrank this table from 94 to 62 MB. The rest was not profiled.
 
-**What stays ambiguous.** A comma-separated file gives a numeric column 1.2 for `1.200`, even if a text column has `"3,5"`. Refusing that
-would refuse an export of a `DECIMAL(9,3)` beside such text. A title of two cells above a header that has numbers can be taken for the
+**What stays ambiguous.** A comma-separated file with a fully quoted header gives a numeric column 1.2 for `1.200`, even if a text column
+has `"3,5"`. At first every comma-separated file did, so that an export of a `DECIMAL(9,3)` beside such text could be imported. Such an
+export now quotes its header, and other files are refused. A title of two cells above a header that has numbers other than years can be taken for the
 header. No record is lost then, and the import prints the names.
 
 ## Other readers that dropped input

@@ -4,17 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
+import io.varve.client.ChangeFeed;
 import io.varve.client.CommitBuilder;
+import io.varve.client.Database;
 import io.varve.client.Snapshot;
+import io.varve.client.VersionExpiredException;
+import io.varve.client.VersionInfo;
 import io.varve.protocol.v1.ColumnBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
-import io.varve.client.ChangeFeed;
-import io.varve.client.Database;
-import io.varve.client.VersionExpiredException;
-import io.varve.client.VersionInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -213,7 +213,9 @@ final class TableEdit {
             for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < latestVersion; ) {
                 VersionInfo version = versions.next();
                 if (version.restoredVersion().isPresent()
-                        || version.changes().stream().anyMatch(change -> change.dropped() && change.table().equals(name))) {
+                        || version.changes().stream()
+                                .anyMatch(change ->
+                                        change.dropped() && change.table().equals(name))) {
                     return true;
                 }
             }

@@ -67,6 +67,7 @@ class CsvImportTest extends TableCommandTestBase {
         return Stream.of(
                 arguments("item;price, EUR\ntea;3,50\nrice;12,25\n", "the delimiter is ambiguous"),
                 arguments("Report,,\nid,name,total\n1,a,2\n", "line 1 has no name for column 2"),
+                arguments("Sales,Q1,,\nregion,2025,2026,2027\nNorth,1,2,3\n", "--skip-lines"),
                 arguments(",Sales,,Costs,\nid,net,gross,fixed,other\n1,2,3,4,5\n", "--skip-lines"),
                 arguments("id," + "x".repeat(300) + "\n1,2\n", "--column-name 2=NAME"),
                 arguments("a,b,A\n1,2,3\n", "--column-name 3=NAME"),
@@ -93,6 +94,26 @@ class CsvImportTest extends TableCommandTestBase {
                 .assertExitCode(1);
 
         assertThat(queryRows("SELECT amount FROM t")).isEqualTo("[[3.5],[20.0],[1500.0],[1234.5],[20.0],[1.5]]");
+    }
+
+    @Test
+    void refusesAmbiguousNumberBesideQuotedDecimalCommasExceptInAnExport() throws IOException {
+        String content = "n,price\n1.200,\"3,50\"\n";
+        String type = "--type=n=DECIMAL(9,3)";
+
+        assertThat(importText("t", "t.csv", content, type).assertExitCode(1).stderr())
+                .contains("line 2: '1.200' in column 'n' is ambiguous");
+        importText("t", "t.csv", content, type, "--decimal-separator=.").assertExitCode(0);
+        importText(
+                        "t",
+                        "t.csv",
+                        runJson("export", database, "t")
+                                .assertExitCode(0)
+                                .stdout()
+                                .toStringUtf8())
+                .assertExitCode(0);
+
+        assertThat(queryRows("FROM t")).isEqualTo("[[1.200,'3,50'],[1.200,'3,50']]");
     }
 
     @Test

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +24,18 @@ class UpsertCommandTest extends TableCommandTestBase {
             assertThat(result.get("replaced_row_count").asLong()).isOne();
         }
         assertThat(queryRows("SELECT list(n ORDER BY n) AS n FROM t")).contains("[1,3,4]");
+    }
+
+    @Test
+    void refusesFileThatLacksAColumnOfAnother(@TempDir Path inputDirectory) throws IOException {
+        importRows("id,name,email\n1,a,a@x\n").assertExitCode(0);
+        Path partial = Files.writeString(inputDirectory.resolve("partial.csv"), "id,name\n1,b\n");
+
+        assertThat(importRows("id,name,email\n2,c,c@x\n", partial.toString(), "--upsert-key", "id")
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("partial.csv", "lacks column 'email'");
+        assertThat(queryRows("FROM t")).isEqualTo("[[1,'a','a@x']]");
     }
 
     @ParameterizedTest

@@ -111,8 +111,8 @@ final class CsvFile implements SourceFile {
             return new SourceColumn(column.name(), value, null, column.json(), column.hasDecimalComma(), 0, 0);
         }
         int index = columns.indexOf(column);
-        // In a comma-separated file, such as an export, text like "3,5" does not outweigh a declared type.
-        if (hasAmbiguousNumbers(index) && header.delimiter() != ',') {
+        // In an export, text like "3,5" does not outweigh a declared type.
+        if (hasAmbiguousNumbers(index) && !header.isExportHeader()) {
             Occurrence first = findValue(
                             index,
                             value -> NumberSeparators.classifyText(value.toCharArray(), 0, value.length())
@@ -190,14 +190,16 @@ final class CsvFile implements SourceFile {
         return "column" + index;
     }
 
-    /** A title has one cell, or lies above a row without numbers that names the column at {@code unnamedIndex}. */
+    /** A title has one cell, or lies above a row of text and years that names the column at {@code unnamedIndex}. */
     private boolean mayBeTitle(int unnamedIndex) {
         return header.names().stream().filter(name -> !name.isBlank()).count() < 2
                 || header.firstRows().stream()
                         .filter(row -> unnamedIndex < row.size()
                                 && !row.get(unnamedIndex).isBlank())
                         .limit(1)
-                        .anyMatch(row -> !CsvHeader.hasNumber(row));
+                        .anyMatch(row -> !CsvHeader.hasNumber(row.stream()
+                                .filter(field -> !field.matches(" *(19|20)\\d\\d *"))
+                                .toList()));
     }
 
     private String removeEscape(String text) {

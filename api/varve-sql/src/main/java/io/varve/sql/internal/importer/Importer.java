@@ -140,6 +140,9 @@ public final class Importer {
             Function<TableSchema, TableAppender> appenders,
             LongConsumer progress)
             throws IOException {
+        if (!options.getUpsertKey().isEmpty()) {
+            files.forEach(file -> checkUpsertColumns(file, schema));
+        }
         TableAppender appender = appenders.apply(schema);
         try {
             long completedBytes = 0;
@@ -158,6 +161,18 @@ public final class Importer {
         } catch (IOException | RuntimeException e) {
             appender.close();
             throw e;
+        }
+    }
+
+    /** The nulls of a column that only other files have would replace stored values. */
+    private static void checkUpsertColumns(InputFile file, TableSchema schema) {
+        for (Column column : schema.columns()) {
+            if (!file.source().getColumns().isEmpty()
+                    && file.findColumn(column.name()).isEmpty()) {
+                throw new TableException(
+                        "Cannot import '%s': it lacks column '%s', which another file has; an upsert replaces whole rows"
+                                .formatted(file.name(), column.name()));
+            }
         }
     }
 

@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
  * splits at several, also needs quotes around semicolons, tabs and vertical bars.
  */
 final class CsvExporter {
-    private static final String NULL_ROW_ERROR = "varve_null_row";
+    private static final String AMBIGUOUS_ROW_ERROR = "varve_ambiguous_row";
+    private static final String DECIMAL_COMMA_FIELD = "\"'?[ -]*[\\d.]+,\\d+ *\"";
     private static final String NEEDS_QUOTES = "[,;|\"\\t\\r\\n]|^$";
     private static final Pattern NAME_NEEDS_QUOTES =
             Pattern.compile(NEEDS_QUOTES + "|^(\\p{javaWhitespace}|\\x{FEFF}|sep=)|\\p{javaWhitespace}$");
@@ -37,16 +38,21 @@ final class CsvExporter {
                 .mapToObj(index -> formatField("#" + (index + 1), columns.get(index), keepsExactText))
                 .collect(Collectors.joining(", ',', ", "concat(", ")"));
         String lines = "(SELECT %s AS line FROM %s)".formatted(line, relation);
-        // A quoted header marks lines of only commas as rows of nulls, so the export starts again at the first such
-        // row.
+        // A quoted header marks lines of only commas as rows of nulls, and "3,5" as text. The export starts again
+        // at the first such row.
         if (columns.stream().map(Column::name).noneMatch(NAME_NEEDS_QUOTES.asPredicate())) {
-            String query = "SELECT if(strlen(line) < %s, error('%s'), line) FROM %s"
-                    .formatted(columns.size(), NULL_ROW_ERROR, lines);
+            String query =
+                    "SELECT if(strlen(line) < %s OR (contains(line, '\"') AND regexp_matches(line, %s)), error('%s'), line) FROM %s"
+                            .formatted(
+                                    columns.size(),
+                                    SqlText.quoteString(DECIMAL_COMMA_FIELD),
+                                    AMBIGUOUS_ROW_ERROR,
+                                    lines);
             try {
                 writeLines(session, formatHeader(session, columns, false, keepsExactText), query, file);
                 return;
             } catch (TableException e) {
-                if (!String.valueOf(e.getMessage()).contains(NULL_ROW_ERROR)) {
+                if (!String.valueOf(e.getMessage()).contains(AMBIGUOUS_ROW_ERROR)) {
                     throw e;
                 }
             }
