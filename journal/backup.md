@@ -45,4 +45,5 @@ databases with 5 s of retention, while another database ran imports, deletes and
 | Four backups of the looping database | 8 to 15 MB each, of up to 21 MB |
 | Restore of the cluster | 1 s, and `fsck` had no finding in 39,794 blocks |
 
-The effect on commit latency was not measured.
+With 256 shards and the latency of S3, a first backup of 93 MB took 60 s. It copies four shards at a time, so it waits for round trips
+and not for bandwidth. The effect on commit latency was not measured.
