@@ -102,7 +102,6 @@ class StatusPageTest {
     }
 
     @Test
-    @Tag("slow")
     void anyNodeShowsTheActivityAndHealthOfTheWholeCluster(@TempDir Path directory) throws Exception {
         try (Browser browser = Browser.start(directory);
                 MonitoredCluster cluster = new MonitoredCluster(directory)) {

@@ -28,7 +28,6 @@ class PausedFollowerTest extends ClusterFixture {
     }
 
     /** PublicFailureTest checks the same in virtual time. */
-    @Tag("slow")
     @Test
     void followerBeyondLedgerRetentionGetsUncertainOutcome() {
         startCluster(createConfig().nodeArguments(List.of("--ledger-retention", "10s")));
