@@ -263,7 +263,8 @@ final class ShardController {
         }
         takeover = new CompletableFuture<>();
         long startMillis = loop.getUptimeMillis();
-        loop.awaitResult("take over shard " + index, shard.takeOver(suspectedEpoch), result -> {
+        var attempt = shard.takeOver(suspectedEpoch).whenComplete((result, error) -> route.recordTakeover(error));
+        loop.awaitResult("take over shard " + index, attempt, result -> {
             result.ifPresent(this::mergeLeadership);
             adoptLeader();
             boolean isLeading =

@@ -52,6 +52,18 @@ final class LeaderCaller {
     private CompletableFuture<Response> callUntil(ShardRoute route, Request request, long deadlineNanos) {
         Destination destination = route.getDestination();
         return sendAttempt(route, destination, request).thenCompose(response -> {
+            String takeoverFailure = route.getTakeoverFailure();
+            if (!takeoverFailure.isEmpty()) {
+                if (isUndelivered(response)) {
+                    Response.Builder explained = response.toBuilder();
+                    explained
+                            .getFailureBuilder()
+                            .setMessage(response.getFailure().getMessage() + ". " + takeoverFailure);
+                    return CompletableFuture.completedFuture(explained.build());
+                }
+                // Another node leads, so the object was put back.
+                route.recordTakeover(null);
+            }
             if (!isUndelivered(response)
                     || destination.isPartitioned()
                     || environment.nanoTime() - deadlineNanos >= 0) {

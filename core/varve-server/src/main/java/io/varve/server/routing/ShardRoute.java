@@ -1,12 +1,16 @@
 package io.varve.server.routing;
 
 import io.varve.engine.shard.Shard;
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.Request;
+import io.varve.server.security.StoreDetails;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** The current destination of one shard, and the requests that wait for it to change. Thread-safe. */
 public final class ShardRoute {
@@ -27,6 +31,7 @@ public final class ShardRoute {
     private final LongAdder loadBytes = new LongAdder();
     private volatile Destination destination = Destination.UNKNOWN;
     private volatile ReadFallback readFallback = new ReadFallback("", false);
+    private volatile String takeoverFailure = "";
 
     public ShardRoute(int index, Shard shard) {
         this.index = index;
@@ -63,6 +68,17 @@ public final class ShardRoute {
 
     public void setReadFallback(ReadFallback fallback) {
         readFallback = fallback;
+    }
+
+    /** Records why this node's last takeover failed, if the cause is a missing or corrupt object. */
+    public void recordTakeover(@Nullable Throwable error) {
+        takeoverFailure = error != null && Futures.unwrapCause(error) instanceof CorruptObjectException cause
+                ? StoreDetails.TAKEOVER_FAILURE_PREFIX + ": " + cause.getMessage()
+                : "";
+    }
+
+    String getTakeoverFailure() {
+        return takeoverFailure;
     }
 
     public void setDestination(Destination newDestination) {

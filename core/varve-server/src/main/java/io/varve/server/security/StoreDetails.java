@@ -2,12 +2,18 @@ package io.varve.server.security;
 
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.Response;
+import java.util.regex.Pattern;
 
 /** Keeps the store's address and object keys from tokens that are not an operator's. */
 public final class StoreDetails {
     /** A failure of any code may end with this text and the store's error. */
     public static final String WRITE_FAILURE_PREFIX = "The node cannot write to the store";
 
+    /** Likewise, with the key of a missing or corrupt object. */
+    public static final String TAKEOVER_FAILURE_PREFIX = "This node's last takeover found missing or damaged data";
+
+    private static final Pattern DETAILS =
+            Pattern.compile("(?s)(" + WRITE_FAILURE_PREFIX + "|" + TAKEOVER_FAILURE_PREFIX + ").*");
     private static final String HINT = ". An admin token for all databases sees the details";
 
     private StoreDetails() {}
@@ -26,14 +32,12 @@ public final class StoreDetails {
     }
 
     private static String redactMessage(Failure failure) {
-        String message = failure.getMessage();
-        int detailIndex = message.indexOf(WRITE_FAILURE_PREFIX);
         return switch (failure.getCode()) {
             case STORE_UNAVAILABLE -> "A store request failed" + HINT;
             case CORRUPT_DATA -> "Stored data is missing or damaged" + HINT;
             case LEADERSHIP_LOST -> "The node lost the shard's leadership" + HINT;
             case INTERNAL -> "The request failed unexpectedly" + HINT;
-            default -> detailIndex < 0 ? message : message.substring(0, detailIndex) + WRITE_FAILURE_PREFIX + HINT;
+            default -> DETAILS.matcher(failure.getMessage()).replaceFirst("$1" + HINT);
         };
     }
 }

@@ -79,6 +79,10 @@ final class MonitoredCluster implements AutoCloseable {
         return VarveClient.builder().endpoints(node.getAddress()).credentials(security.peerCredentials());
     }
 
+    ObjectStore getStore() {
+        return store;
+    }
+
     void setStoreFailing(boolean isFailing) {
         isStoreFailing = isFailing;
     }

@@ -2,6 +2,7 @@ package io.varve.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.varve.client.Database;
 import io.varve.client.VarveClient;
@@ -139,6 +140,37 @@ class NodeMonitorTest {
             cluster.setStoreFailing(false);
             cluster.waitUntilReady(node);
             drop.join();
+        }
+    }
+
+    @Test
+    void commitNamesTheLostSegmentThatPreventsATakeover() throws Exception {
+        NodeServer node = cluster.startNode(EngineOptions.DEFAULT);
+        try (VarveClient client = cluster.connectClient(node)) {
+            client.createDatabase("db");
+            for (int index = 0; index < 20; index++) {
+                client.getDatabase("db").newCommit().addBlock("t", CONTENT).commit();
+            }
+        }
+        cluster.setStoreFailing(true);
+        node.close();
+        List<String> lostKeys = cluster.getStore().list("log/", null).join().entries().stream()
+                .map(object -> object.key())
+                .filter(key -> key.matches(".*/12(-\\d+)?"))
+                .toList();
+        cluster.getStore().delete(lostKeys).join();
+        cluster.setStoreFailing(false);
+
+        try (VarveClient client = cluster.newClientBuilder(cluster.startNode(EngineOptions.DEFAULT))
+                .timeout(Duration.ofSeconds(2))
+                .build()) {
+            MonitoredCluster.waitUntil(
+                    "a commit names " + lostKeys,
+                    () -> String.valueOf(catchThrowable(() -> client.getDatabase("db")
+                                    .newCommit()
+                                    .addBlock("t", CONTENT)
+                                    .commit()))
+                            .contains(lostKeys.get(0)));
         }
     }
 

@@ -28,11 +28,15 @@ class AuthorizerTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"STORE_UNAVAILABLE", "CORRUPT_DATA", "LEADERSHIP_LOST", "INTERNAL", "TIMEOUT"})
+    @EnumSource(names = {"STORE_UNAVAILABLE", "CORRUPT_DATA", "LEADERSHIP_LOST", "INTERNAL", "TIMEOUT", "NOT_LEADER"})
     void onlyOperatorsSeeObjectKeysInFailures(FailureCode code) {
         String detail = "PUT http://store/shards/1/root: 403";
-        Response failure = Failures.newResponse(
-                code, (code == FailureCode.TIMEOUT ? StoreDetails.WRITE_FAILURE_PREFIX : "") + detail);
+        String prefix = switch (code) {
+            case TIMEOUT -> StoreDetails.WRITE_FAILURE_PREFIX;
+            case NOT_LEADER -> StoreDetails.TAKEOVER_FAILURE_PREFIX;
+            default -> "";
+        };
+        Response failure = Failures.newResponse(code, prefix + detail);
         Authorizer authorizer = new Authorizer(request -> CompletableFuture.completedFuture(failure));
         Request commit = Request.newBuilder()
                 .setDatabase("acme")
