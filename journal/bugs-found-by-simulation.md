@@ -57,6 +57,7 @@ The other failures were attributed to the checks or to the settings:
 | Garbage remains | It was sampled at doubling ages, in phase with the sweeps that create it. It is now sampled at a fixed interval |
 | "Expired" within the ledger retention | After a backward clock jump, the checker gave a transaction a negative age |
 | The client gave up early | Corruption is not retried, and a staging call reports the timeout of an earlier batch |
+| Equal content was not replayed (seed 6823) | The two commits had equal blocks, but only one changed an offset. The checker ignored offsets, so it would also have accepted a replay that omitted the change |
 | Nodes disagree on the placement | A terminated node had exited late and was not restarted |
 | Unexpected exception | A heartbeat write is cancelled on purpose, and fsck ran before the store was initialized |
 | A timeout after healing | An 8 KiB request budget or a 16 KiB index cache, with a 2 s timeout or the data of a long run. Judged from the settings and the error, not from a trace. Long runs now have a 30 s timeout and a normal budget |

@@ -17,6 +17,7 @@ import io.varve.verify.history.ClientCall.CommitEdits;
 import io.varve.verify.history.ClientCall.LookUp;
 import io.varve.verify.history.RecordedCall;
 import java.util.List;
+import java.util.Set;
 
 /** Checks that every reported outcome of a write agrees with what the write did (P3). */
 final class OutcomeCheck {
@@ -141,6 +142,7 @@ final class OutcomeCheck {
         }
         boolean isSameContent = commit.jobArguments().isEmpty()
                 ? getContent(committed).equals(getContent(commit))
+                        && Set.copyOf(committed.offsets()).equals(Set.copyOf(commit.offsets()))
                 : commit.jobArguments().equals(committed.jobArguments());
         if (call.result() instanceof Receipt) {
             if (!isSameContent) {

@@ -137,6 +137,24 @@ class OutcomeCheckTest {
     }
 
     @Test
+    void findsReplayThatOmitsOffsetChange() {
+        history.addCommit(newCommit("b", "job", null));
+        history.addCall(
+                new CommitEdits(
+                        "with offset",
+                        "",
+                        "job",
+                        newEdits("b"),
+                        null,
+                        "",
+                        "",
+                        "",
+                        List.of(new OffsetEdit("offset", 0, 3))),
+                newReceipt(2, "b", true));
+        assertThat(history.findViolations()).containsExactly(WRONG_IDENTITY);
+    }
+
+    @Test
     void findsSilentSuccessOfReusedKey() {
         history.addCommit(newCommit("b", "job", null));
         history.addCall(newCommit("other content", "job", null), newReceipt(2, "b", true));
