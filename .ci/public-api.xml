@@ -32,6 +32,13 @@
             <file implementation="japicmp.maven.ConfigurationFile"><path>${release}/lib/varve-runtime-${releaseVersion}.jar</path></file>
             <file implementation="japicmp.maven.ConfigurationFile"><path>${release}/lib/varve-server-${releaseVersion}.jar</path></file>
           </newVersions>
+          <!-- japicmp unloads the classes that are not included, and finds such a supertype only on the class path. -->
+          <newClassPathDependencies>
+            <dependency><systemPath>${release}/lib/varve-client-${releaseVersion}.jar</systemPath></dependency>
+            <dependency><systemPath>${release}/lib/varve-table-${releaseVersion}.jar</systemPath></dependency>
+            <dependency><systemPath>${release}/lib/varve-sql-${releaseVersion}.jar</systemPath></dependency>
+            <dependency><systemPath>${release}/lib/varve-storage-${releaseVersion}.jar</systemPath></dependency>
+          </newClassPathDependencies>
           <parameter>
             <skipPomModules>false</skipPomModules>
             <breakBuildOnBinaryIncompatibleModifications>true</breakBuildOnBinaryIncompatibleModifications>
