@@ -40,6 +40,12 @@ public final class HealthMonitor {
     /** Above this share of its CPUs, a node is slow because of its own load, which would slow any other node too. */
     private static final double HIGH_CPU_UTILIZATION = 0.8;
 
+    /** The same limit while tasks wait for a CPU. Below it, other programs starve the node. */
+    private static final double CONTENDED_CPU_UTILIZATION = 0.35;
+
+    /** The others must take a degraded node's load, so only about a tenth of the nodes may be degraded at a time. */
+    private static final double MIN_ACTIVE_PEER_FRACTION = 0.9;
+
     private static final int OVERLOAD_DELAY_MILLIS = 20;
 
     /** On saturated CPUs, backlogs build up in single event loops and sockets, while a new task still starts soon. */
@@ -168,9 +174,8 @@ public final class HealthMonitor {
     }
 
     private void updateDegradation(long nowMillis) {
-        Optional<String> outlier = nowMillis >= STARTUP_MILLIS && cpuUtilization < HIGH_CPU_UTILIZATION
-                ? describeOutlier()
-                : Optional.empty();
+        Optional<String> outlier =
+                nowMillis >= STARTUP_MILLIS && !isSlowedByOwnLoad() ? describeOutlier() : Optional.empty();
         if (outlier.isPresent()) {
             outlierLatencies = latencies;
             lastOutlierMillis = nowMillis;
@@ -184,7 +189,7 @@ public final class HealthMonitor {
         if (!isDegraded
                 && outlier.isPresent()
                 && outlierMillis == DEGRADATION_MILLIS
-                && membership.getActivePeerFraction() >= 0.5) {
+                && membership.getActivePeerFraction() >= MIN_ACTIVE_PEER_FRACTION) {
             LOGGER.warn("This node is degraded: {}", outlier.get());
             isDegraded = true;
             degradationStartMillis = nowMillis;
@@ -192,6 +197,14 @@ public final class HealthMonitor {
             LOGGER.info("This node is no longer degraded");
             isDegraded = false;
         }
+    }
+
+    /** On a shared host, the CPUs are saturated long before this process uses most of them. */
+    private boolean isSlowedByOwnLoad() {
+        return cpuUtilization
+                >= (latencies.getSchedulingDelayMs() >= SATURATED_DELAY_MILLIS
+                        ? CONTENDED_CPU_UTILIZATION
+                        : HIGH_CPU_UTILIZATION);
     }
 
     private Optional<String> describeOutlier() {

@@ -82,7 +82,7 @@ public final class Membership {
         long activeCount = members.stream()
                 .filter(member -> member.getState() == Member.State.ACTIVE && !view.isSelf(member.getNode()))
                 .count();
-        return (double) activeCount / members.size();
+        return (double) activeCount / Math.max(1, members.size() - 1);
     }
 
     public boolean hasUnresponsiveNode() {

@@ -179,6 +179,9 @@ final class Placement {
                 findStandby(leader.getShard()).ifPresent(standby -> result.put(leader.getShard(), standby));
             }
         }
+        if (isSaturated()) {
+            return result;
+        }
         Balancer balancer = new Balancer();
         setMembers
                 .values()
@@ -188,6 +191,16 @@ final class Placement {
                 leader.getShard(), getWeight(leader), leader.getNode().getId()));
         result.putAll(balancer.planMoves(getVariableWeight()));
         return result;
+    }
+
+    /** A move costs both nodes CPU time. If much of the cluster is overloaded, it would only overload the rest. */
+    private boolean isSaturated() {
+        long overloadedCount = setMembers.values().stream()
+                .filter(member -> member.getCapacity().getOverloaded())
+                .count();
+        return overloadedCount >= 2
+                && 4 * overloadedCount >= setMembers.size()
+                && setMembers.keySet().stream().allMatch(id -> 2 * getNodeWeight(id) >= getShare(id));
     }
 
     /** Even a cold process can serve idle shards, and only an overloaded one gives up shards that it has. */
