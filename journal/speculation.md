@@ -19,8 +19,8 @@ Copies, hedges and read-backs had three separate switches, each all or nothing:
 | Throttled attempts, for reads and writes separately | 0.2% | 1% |
 | Very slow large writes, less the normal ones | 0 | 4 |
 
-A hedge costs 1/share of credit, and may use only that share of the saved credit. The number of read-backs and the number of
-segments in a write latency scale with the share. A read goes to a replica beside a working leader only if the budget pays for it.
+A hedge costs 1/share of credit, and may use only that share of the saved credit. The number of read-backs scales with the
+share, and a writer whose CPU share is 0 also cuts fewer segments. A read goes to a replica beside a working leader only if the budget pays for it.
 A read beside an unresponsive leader is not speculation (P5), and is free.
 
 ## What was tried

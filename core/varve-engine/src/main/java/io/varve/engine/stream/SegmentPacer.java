@@ -1,6 +1,5 @@
 package io.varve.engine.stream;
 
-import io.varve.engine.store.CpuMonitor;
 import io.varve.engine.store.HedgePolicy;
 import io.varve.engine.store.Priority;
 import java.util.concurrent.TimeUnit;
@@ -32,17 +31,15 @@ final class SegmentPacer {
 
     private final WritePolicy policy;
     private final HedgePolicy hedgePolicy;
-    private final CpuMonitor cpuMonitor;
     private final LongSupplier writeLatencyNanos;
 
     private long lastCutNanos;
     private double meanDecisionCount;
     private double meanSegmentBytes;
 
-    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, CpuMonitor cpuMonitor, LongSupplier writeLatencyNanos) {
+    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, LongSupplier writeLatencyNanos) {
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
-        this.cpuMonitor = cpuMonitor;
         this.writeLatencyNanos = writeLatencyNanos;
     }
 
@@ -62,7 +59,7 @@ final class SegmentPacer {
     long getCutDelayNanos(int inFlightCount, long nowNanos) {
         long latencyNanos = writeLatencyNanos.getAsLong();
         long intervalNanos = Math.max(MIN_INTERVAL_NANOS, (long) (latencyNanos / SEGMENTS_PER_WRITE_LATENCY));
-        if (cpuMonitor.isSaturated(nowNanos)) {
+        if (hedgePolicy.getBudget().getCpuShare() == 0) {
             long pauseNanos = Math.min(MAX_SATURATED_PAUSE_NANOS, intervalNanos);
             long delayNanos = lastCutNanos + latencyNanos + pauseNanos - nowNanos;
             return inFlightCount == 0 ? Math.min(pauseNanos, delayNanos) : delayNanos;
@@ -79,7 +76,7 @@ final class SegmentPacer {
             return Priority.BACKGROUND;
         }
         Priority priority = hedgePolicy.limitPriority(selectPriority(), segmentBytes, nowNanos);
-        return cpuMonitor.isSaturated(nowNanos) ? Priority.FOREGROUND : priority;
+        return hedgePolicy.getBudget().getCpuShare() == 0 ? Priority.FOREGROUND : priority;
     }
 
     private Priority selectPriority() {
