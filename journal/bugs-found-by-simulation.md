@@ -111,3 +111,9 @@ The comparison with an existing commit and a commit after an uncertain attempt h
 
 Now a call ends early only if non-admission or a resolve makes its outcome certain. Resolving every shed call was not tried:
 it would also cancel the request id of a transaction that can still commit its staged blocks.
+
+## A backoff without a competitor
+
+A node stops its stream on the main store when its log stores answer again. Its shards treated that as a lost election, and waited
+for a backoff that earlier faults had increased. In seed 18607 they had no leader for 1.9 to 5.8 s. A voluntary stop now has no
+backoff, and in the same run they have a leader after 0.12 to 0.20 s.

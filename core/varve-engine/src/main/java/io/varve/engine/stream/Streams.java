@@ -47,6 +47,11 @@ public final class Streams {
         return writer;
     }
 
+    /** Returns how often this process has stopped a working stream, and so all its epochs, to return to its zones. */
+    public long getVoluntaryStopCount() {
+        return writerFactory.getVoluntaryStopCount();
+    }
+
     /** Returns the writer's window while its link is saturated. Uploads that then replace inline blocks must share it. */
     public synchronized Optional<WriteWindow> findSaturatedWindow() {
         return findOpenWriter().filter(StreamWriter::isLinkSaturated).map(StreamWriter::getWindow);

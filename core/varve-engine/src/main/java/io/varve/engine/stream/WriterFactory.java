@@ -5,6 +5,7 @@ import io.varve.protocol.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ final class WriterFactory {
     private final StoreClient parentStore;
     private final StreamOptions options;
     private final Roots roots;
+    private final AtomicLong voluntaryStopCount = new AtomicLong();
 
     /** Zones with fresh markers that no stream uses yet. */
     private final AtomicReference<List<Zone>> preparedZones = new AtomicReference<>(List.of());
@@ -39,6 +41,10 @@ final class WriterFactory {
                                 : StreamZones.writeZones(store, record.streamId(), zones)
                                         .thenApply(ignored -> record))
                         .thenApply(record -> startWriter(store, record, zones)));
+    }
+
+    long getVoluntaryStopCount() {
+        return voluntaryStopCount.get();
     }
 
     private CompletableFuture<List<Zone>> selectZones(StoreClient store) {
@@ -77,6 +83,7 @@ final class WriterFactory {
             StreamZones.createMarkers(store, options.logStores()).whenComplete((zones, error) -> {
                 if (error == null) {
                     preparedZones.set(zones);
+                    voluntaryStopCount.incrementAndGet();
                     writer.stopWriting("all log stores answer again");
                 } else {
                     scheduleZoneRetry(store, writer);

@@ -5,6 +5,7 @@ import io.varve.engine.shard.Leadership;
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.shard.ShardListener;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.server.membership.ClusterView;
@@ -48,6 +49,7 @@ final class ShardController {
     private final StandbyFeed feed;
     private final int index;
     private final Shard shard;
+    private final Streams streams;
     private final ShardRoute route;
     private final Backoff takeoverBackoff;
     private final Backoff lossBackoff;
@@ -72,6 +74,7 @@ final class ShardController {
     /** The last epoch that this node gave up voluntarily. */
     private long releasedEpoch;
 
+    private long voluntaryStopCountAtTakeover;
     private long takeoverCount;
     private long failoverCount;
     private long lossCount;
@@ -94,6 +97,7 @@ final class ShardController {
         appliedEntry = view.getLeader(index);
         leader = view.getLeader(index);
         shard = new Shard(context, index, new Listener());
+        streams = context.streams();
         route = new ShardRoute(index, shard);
     }
 
@@ -181,8 +185,12 @@ final class ShardController {
     private void recordLoss() {
         if (state == State.LEADING) {
             lossCount++;
-            // In a partition, the other candidates of an established leader may need longer to suspect it.
-            (membership.isPartitionPossible() && isEpochEstablished() ? takeoverBackoff : lossBackoff).recordFailure();
+            // After a voluntary stop, no other candidate is taking over.
+            if (streams.getVoluntaryStopCount() == voluntaryStopCountAtTakeover) {
+                // In a partition, the other candidates of an established leader may need longer to suspect it.
+                (membership.isPartitionPossible() && isEpochEstablished() ? takeoverBackoff : lossBackoff)
+                        .recordFailure();
+            }
             setState(State.NOT_LEADING);
         }
     }
@@ -263,6 +271,7 @@ final class ShardController {
         }
         takeover = new CompletableFuture<>();
         long startMillis = loop.getUptimeMillis();
+        voluntaryStopCountAtTakeover = streams.getVoluntaryStopCount();
         var attempt = shard.takeOver(suspectedEpoch).whenComplete((result, error) -> route.recordTakeover(error));
         loop.awaitResult("take over shard " + index, attempt, result -> {
             result.ifPresent(this::mergeLeadership);
