@@ -20,7 +20,7 @@ Copies, hedges and read-backs had three separate switches, each all or nothing:
 | Very slow large writes, less the normal ones | 0 | 4 |
 
 A hedge costs 1/share of credit, and may use only that share of the saved credit. The number of read-backs scales with the
-share, and a writer whose CPU share is 0 also cuts fewer segments. A read goes to a replica beside a working leader only if the budget pays for it.
+share. A read goes to a replica beside a working leader only if the budget pays for it.
 A read beside an unresponsive leader is not speculation (P5), and is free.
 
 ## What was tried
@@ -36,6 +36,10 @@ A read beside an unresponsive leader is not speculation (P5), and is free.
 The first guess was that a low threshold would let single 503s cut copies again. It does not: one 503 raises the mean to about
 0.2%, and the saved credit absorbs a short fall of the share. At one 503 in a thousand, an object still gets its three copies.
 With 128 busy loops on four shared cores, it gets one copy and no read-back (`SpeculationBudgetTest`).
+
+`CpuMonitor` still decides when a writer cuts fewer segments. Using the budget's CPU share for that failed six of the 13 cases of
+`OverloadTest`. The likely reason: the admission queue holds a backlog outside the event loop, so store replies wait little on a
+saturated node. The queue's own delay should become a fourth pressure.
 
 ## Connections
 

@@ -31,6 +31,7 @@ public final class StoreClient implements AutoCloseable {
     private final EventLoop eventLoop;
     private final HedgePolicy hedgePolicy;
     private final RetryBudget retryBudget;
+    private final CpuMonitor cpuMonitor;
     private final DeletePacer deletePacer;
     private final WriteFailures writeFailures;
     private final StoreClock storeClock;
@@ -64,6 +65,7 @@ public final class StoreClient implements AutoCloseable {
                 ? new HedgePolicy(environment::nanoTime, environment.getProcessorCount())
                 : shared.hedgePolicy;
         this.retryBudget = shared == null ? new RetryBudget(environment, eventLoop) : shared.retryBudget;
+        this.cpuMonitor = shared == null ? new CpuMonitor(environment) : shared.cpuMonitor;
         this.deletePacer = shared == null ? new DeletePacer(environment.nanoTime()) : shared.deletePacer;
         this.writeFailures = shared == null ? new WriteFailures() : shared.writeFailures;
         this.storeClock = shared == null ? new StoreClock() : shared.storeClock;
@@ -239,6 +241,10 @@ public final class StoreClient implements AutoCloseable {
 
     DeletePacer getDeletePacer() {
         return deletePacer;
+    }
+
+    public CpuMonitor getCpuMonitor() {
+        return cpuMonitor;
     }
 
     public StoreClock getStoreClock() {

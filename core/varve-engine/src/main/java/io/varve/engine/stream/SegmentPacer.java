@@ -1,5 +1,6 @@
 package io.varve.engine.stream;
 
+import io.varve.engine.store.CpuMonitor;
 import io.varve.engine.store.HedgePolicy;
 import io.varve.engine.store.Priority;
 import java.util.concurrent.TimeUnit;
@@ -31,15 +32,17 @@ final class SegmentPacer {
 
     private final WritePolicy policy;
     private final HedgePolicy hedgePolicy;
+    private final CpuMonitor cpuMonitor;
     private final LongSupplier writeLatencyNanos;
 
     private long lastCutNanos;
     private double meanDecisionCount;
     private double meanSegmentBytes;
 
-    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, LongSupplier writeLatencyNanos) {
+    SegmentPacer(WritePolicy policy, HedgePolicy hedgePolicy, CpuMonitor cpuMonitor, LongSupplier writeLatencyNanos) {
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
+        this.cpuMonitor = cpuMonitor;
         this.writeLatencyNanos = writeLatencyNanos;
     }
 
@@ -59,7 +62,7 @@ final class SegmentPacer {
     long getCutDelayNanos(int inFlightCount, long nowNanos) {
         long latencyNanos = writeLatencyNanos.getAsLong();
         long intervalNanos = Math.max(MIN_INTERVAL_NANOS, (long) (latencyNanos / SEGMENTS_PER_WRITE_LATENCY));
-        if (hedgePolicy.getBudget().getCpuShare() == 0) {
+        if (cpuMonitor.isSaturated(nowNanos)) {
             long pauseNanos = Math.min(MAX_SATURATED_PAUSE_NANOS, intervalNanos);
             long delayNanos = lastCutNanos + latencyNanos + pauseNanos - nowNanos;
             return inFlightCount == 0 ? Math.min(pauseNanos, delayNanos) : delayNanos;
@@ -76,7 +79,7 @@ final class SegmentPacer {
             return Priority.BACKGROUND;
         }
         Priority priority = hedgePolicy.limitPriority(selectPriority(), segmentBytes, nowNanos);
-        return hedgePolicy.getBudget().getCpuShare() == 0 ? Priority.FOREGROUND : priority;
+        return cpuMonitor.isSaturated(nowNanos) ? Priority.FOREGROUND : priority;
     }
 
     private Priority selectPriority() {

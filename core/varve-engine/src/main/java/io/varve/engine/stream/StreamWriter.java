@@ -66,7 +66,7 @@ public final class StreamWriter {
         this.slots = Slots.open(store, streamId);
         this.window = new WriteWindow(MIN_WINDOW_BYTES, environment);
         this.saturation = new SaturationDetector(environment.nanoTime());
-        this.pacer = new SegmentPacer(policy, store.getHedgePolicy(), writeLatencyNanos);
+        this.pacer = new SegmentPacer(policy, store.getHedgePolicy(), store.getCpuMonitor(), writeLatencyNanos);
         this.openBarrier = SharedBarrier.newPipelinedBarrier(store, this::checkRecord);
     }
 

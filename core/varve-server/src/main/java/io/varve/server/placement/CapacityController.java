@@ -29,6 +29,7 @@ final class CapacityController {
     private static final double MAX_GROWTH_FACTOR = 2;
     private static final int NEGLIGIBLE_DELAY_MILLIS = 1;
     private static final double MIN_CPU_UTILIZATION = 0.01;
+    private static final double BUSY_CPU_UTILIZATION = 0.25;
     private static final double MAX_CPU_UTILIZATION = 0.85;
     private static final double MIN_RELATIVE_CHANGE = 0.1;
     private static final double REDUCTION_FACTOR = 0.8;
@@ -111,7 +112,7 @@ final class CapacityController {
         }
         wasOverloaded = health.isOverloaded();
         lastWeight = weight;
-        if (nowMillis - stepStartMillis >= (wasOverloaded ? OVERLOAD_MILLIS : STEP_MILLIS)) {
+        if (nowMillis - stepStartMillis >= (wasOverloaded ? OVERLOAD_MILLIS : getStepMillis())) {
             stepStartMillis = nowMillis;
             if (wasOverloaded) {
                 reduceLimit(weight);
@@ -119,6 +120,11 @@ final class CapacityController {
                 estimateLimit(placement, weight);
             }
         }
+    }
+
+    /** A backlog builds slowly on a node that is only a little too slow, so a busy node is observed for longer. */
+    private long getStepMillis() {
+        return health.getCpuUtilization() < BUSY_CPU_UTILIZATION ? STEP_MILLIS : 2 * STEP_MILLIS;
     }
 
     private void reduceLimit(long weight) {
