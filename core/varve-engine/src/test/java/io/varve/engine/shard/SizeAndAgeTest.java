@@ -36,7 +36,8 @@ class SizeAndAgeTest {
     @Test
     void idleDatabasesCostNoStoreRequests() {
         // What remains is the shard's own sweeping, below one request a minute.
-        assertThat(countIdleRequests(120_000)).isLessThan(90);
+        // One more checkpoint adds up to 7.
+        assertThat(countIdleRequests(120_000)).isLessThan(90).isLessThanOrEqualTo(countIdleRequests(1) + 7);
     }
 
     @Test
