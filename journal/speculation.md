@@ -37,6 +37,9 @@ The first guess was that a low threshold would let single 503s cut copies again.
 0.2%, and the saved credit absorbs a short fall of the share. At one 503 in a thousand, an object still gets its three copies.
 With 128 busy loops on four shared cores, it gets one copy and no read-back (`SpeculationBudgetTest`).
 
+On `s3-rough`, `fleet` has a p99 of 71 to 72 ms with this budget and log streams together, against 241 to 363 ms for 0.1.0 (three
+alternating runs). The budget's own share of that gain was not measured.
+
 `CpuMonitor` still decides when a writer cuts fewer segments. Using the budget's CPU share for that failed six of the 13 cases of
 `OverloadTest`. The likely reason: the admission queue holds a backlog outside the event loop, so store replies wait little on a
 saturated node. The queue's own delay should become a fourth pressure.
