@@ -65,3 +65,17 @@ that cannot end in a seal.
 | Steps of 1.2 s only above 25% CPU (chosen) | 788; 8,219 | 1,157; 5,957 | 663; 8,201 |
 
 The test runs seed 1. Seed 2 still misses the first limit, so the test's margin is thin.
+
+## One starved machine
+
+A comparison of `fleet` with 32 shards ran while the 32-core machine's host withheld more and more CPU time. It shows nothing about
+a calm day. It does not exclude that the new code suffers more than 0.1.0 when CPU time is short. In the order of the runs:
+
+| Build | CPU seconds withheld | p99 |
+|---|---|---|
+| 0.1.0 | 180 | 73 ms |
+| Streams | 813 | 8.5 s |
+| 0.1.0 | 785 | 257 ms |
+| Streams | 1,065 | 15.2 s |
+| 0.1.0 | 1,323 | 10.3 s |
+| Streams | 1,609 | 37,842 commits failed |
