@@ -41,7 +41,7 @@ python-tools: tools
 	    types-protobuf grpcio=1.71 grpcio-tools=1.71 protobuf=5.29 pyarrow=20 python-duckdb=1.5 python-xxhash pandas=3 polars=1'
 
 previous-releases:
-	$(RUN) '.ci/build-previous-release 0.1.0; .ci/build-previous-release 0.2.0'
+	$(RUN) 'for version in 0.1.0 0.2.0 0.3.0; do .ci/build-previous-release $$version; done'
 
 # The README's command: the formatter, Error Prone, NullAway and the default tests. The profile adds the benchmark's peer drivers.
 verify: tools

@@ -35,7 +35,7 @@ class UpgradeTest {
     private static final String DATABASE = "acme";
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void resumedNodeOfEarlierReleaseAcknowledgesNothingFalse(String release, @TempDir Path directory) throws Exception {
         URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
         String oldAddress = "127.0.0.1:" + Ports.allocatePorts(2);
