@@ -60,7 +60,7 @@ final class ShardScanner {
     /** Makes the latest durable state the one that scans read. */
     CompletableFuture<Void> openSnapshot() {
         return replica.catchUp().thenRun(() -> {
-            snapshot = replica.takeIndex();
+            snapshot = replica.copyIndex();
             unsettledBlocks = replica.getUnsettledBlocks().copy();
             snapshot.applyBatch(BlockRegistry.registerOpenPack(unsettledBlocks));
             snapshotFiles = IndexWriter.getFiles(getRoot().manifest());

@@ -116,12 +116,22 @@ public final class LogReplica {
                     () -> getIndex().read(reader), log.store().getEventLoop());
             return catchUp()
                     .thenRun(() -> checkIndexNotTaken(initialTakenCount))
-                    .thenCompose(caughtUp -> readState(reader));
+                    .thenCompose(caughtUp -> readIndex(reader));
         });
     }
 
-    /** Reads the state at {@link #getEndPosition}, or a later state if a checkpoint has replaced an index file. */
+    /**
+     * Reads the state at {@link #getEndPosition}, or a later state if a checkpoint has replaced an index file. It is never
+     * older than the state of an earlier read, even after {@link #tryDiscardTail}.
+     */
     public <T> CompletableFuture<T> readState(Function<IndexView, T> reader) {
+        if (getEndPosition() < tail.getDiscardedPosition()) {
+            return readLatest(reader);
+        }
+        return readIndex(reader);
+    }
+
+    private <T> CompletableFuture<T> readIndex(Function<IndexView, T> reader) {
         long revision = getRoot().revision();
         long initialTakenCount = takenIndexCount;
         return getIndex()
@@ -143,6 +153,14 @@ public final class LogReplica {
         Index taken = getIndex();
         index = null;
         return taken;
+    }
+
+    /** Returns the state at {@link #getEndPosition} in an index that this replica neither changes nor reads. */
+    public Index copyIndex() {
+        index = null;
+        Index copy = getIndex();
+        index = null;
+        return copy;
     }
 
     /** The taken index has records that are not durable (R3), and building another would delay the new leader. */

@@ -28,6 +28,9 @@ final class LogTail {
 
     private @Nullable LogSection release;
 
+    /** The highest end position that {@link #clear} has discarded. Replies may have reflected it. */
+    private long discardedPosition;
+
     boolean hasRoot() {
         return root != null;
     }
@@ -55,6 +58,10 @@ final class LogTail {
     @Nullable
     LogSection findRelease() {
         return release != null && release.getEpoch() == getRoot().epoch().number() ? release : null;
+    }
+
+    long getDiscardedPosition() {
+        return discardedPosition;
     }
 
     boolean hasGap() {
@@ -96,6 +103,9 @@ final class LogTail {
 
     /** Keeps only the root. */
     void clear() {
+        if (!sections.isEmpty()) {
+            discardedPosition = Math.max(discardedPosition, getEndPosition());
+        }
         sections.clear();
         earlySections.clear();
         progressEpoch = 0;
