@@ -7,12 +7,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class GetClusterStatus(_message.Message):
-    __slots__ = ("filter", "activity")
+    __slots__ = ("filter", "activity", "write_record")
     FILTER_FIELD_NUMBER: _ClassVar[int]
     ACTIVITY_FIELD_NUMBER: _ClassVar[int]
+    WRITE_RECORD_FIELD_NUMBER: _ClassVar[int]
     filter: ShardFilter
     activity: _activity_pb2.ActivityFilter
-    def __init__(self, filter: _Optional[_Union[ShardFilter, _Mapping]] = ..., activity: _Optional[_Union[_activity_pb2.ActivityFilter, _Mapping]] = ...) -> None: ...
+    write_record: bool
+    def __init__(self, filter: _Optional[_Union[ShardFilter, _Mapping]] = ..., activity: _Optional[_Union[_activity_pb2.ActivityFilter, _Mapping]] = ..., write_record: bool = ...) -> None: ...
 
 class ShardFilter(_message.Message):
     __slots__ = ("shards",)
@@ -21,7 +23,7 @@ class ShardFilter(_message.Message):
     def __init__(self, shards: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ClusterDescriptor(_message.Message):
-    __slots__ = ("cluster_id", "nodes", "shards", "responder_id", "filtered", "store_uri", "activity")
+    __slots__ = ("cluster_id", "nodes", "shards", "responder_id", "filtered", "store_uri", "activity", "record_sequence")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +31,7 @@ class ClusterDescriptor(_message.Message):
     FILTERED_FIELD_NUMBER: _ClassVar[int]
     STORE_URI_FIELD_NUMBER: _ClassVar[int]
     ACTIVITY_FIELD_NUMBER: _ClassVar[int]
+    RECORD_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     nodes: _containers.RepeatedCompositeFieldContainer[NodeDescriptor]
     shards: _containers.RepeatedCompositeFieldContainer[ShardDescriptor]
@@ -36,32 +39,49 @@ class ClusterDescriptor(_message.Message):
     filtered: bool
     store_uri: str
     activity: _activity_pb2.NodeActivity
-    def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ..., activity: _Optional[_Union[_activity_pb2.NodeActivity, _Mapping]] = ...) -> None: ...
+    record_sequence: int
+    def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ..., activity: _Optional[_Union[_activity_pb2.NodeActivity, _Mapping]] = ..., record_sequence: _Optional[int] = ...) -> None: ...
 
 class NodeDescriptor(_message.Message):
-    __slots__ = ("id", "address", "http_address", "pid")
+    __slots__ = ("id", "address", "http_address", "pid", "store_id")
     ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     PID_FIELD_NUMBER: _ClassVar[int]
+    STORE_ID_FIELD_NUMBER: _ClassVar[int]
     id: str
     address: str
     http_address: str
     pid: int
-    def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ...) -> None: ...
+    store_id: str
+    def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ..., store_id: _Optional[str] = ...) -> None: ...
+
+class NodeIdentity(_message.Message):
+    __slots__ = ("cluster_id", "store_id", "node_id")
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    STORE_ID_FIELD_NUMBER: _ClassVar[int]
+    NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: str
+    store_id: str
+    node_id: str
+    def __init__(self, cluster_id: _Optional[str] = ..., store_id: _Optional[str] = ..., node_id: _Optional[str] = ...) -> None: ...
 
 class ShardDescriptor(_message.Message):
-    __slots__ = ("shard", "leader_id", "leader_address", "epoch", "standby_address", "preferred_leader_id")
+    __slots__ = ("shard", "leader_id", "leader_address", "epoch", "standby_address", "preferred_leader_id", "leader_node_id", "standby_node_id")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     LEADER_ID_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     STANDBY_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     PREFERRED_LEADER_ID_FIELD_NUMBER: _ClassVar[int]
+    LEADER_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    STANDBY_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     shard: int
     leader_id: str
     leader_address: str
     epoch: int
     standby_address: str
     preferred_leader_id: str
-    def __init__(self, shard: _Optional[int] = ..., leader_id: _Optional[str] = ..., leader_address: _Optional[str] = ..., epoch: _Optional[int] = ..., standby_address: _Optional[str] = ..., preferred_leader_id: _Optional[str] = ...) -> None: ...
+    leader_node_id: str
+    standby_node_id: str
+    def __init__(self, shard: _Optional[int] = ..., leader_id: _Optional[str] = ..., leader_address: _Optional[str] = ..., epoch: _Optional[int] = ..., standby_address: _Optional[str] = ..., preferred_leader_id: _Optional[str] = ..., leader_node_id: _Optional[str] = ..., standby_node_id: _Optional[str] = ...) -> None: ...

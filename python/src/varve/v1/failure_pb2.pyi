@@ -57,6 +57,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ABORTED: _ClassVar[FailureCode]
     UNFINISHED_RESTORE: _ClassVar[FailureCode]
     BAD_HTTP_REQUEST: _ClassVar[FailureCode]
+    WRONG_CLUSTER: _ClassVar[FailureCode]
     ALREADY_COMMITTED: _ClassVar[FailureCode]
     REQUEST_ID_REUSED: _ClassVar[FailureCode]
 UNCERTAIN: OutcomeClass
@@ -105,6 +106,7 @@ UPLOAD_REQUIRED: FailureCode
 ABORTED: FailureCode
 UNFINISHED_RESTORE: FailureCode
 BAD_HTTP_REQUEST: FailureCode
+WRONG_CLUSTER: FailureCode
 ALREADY_COMMITTED: FailureCode
 REQUEST_ID_REUSED: FailureCode
 

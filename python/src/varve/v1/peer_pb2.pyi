@@ -8,8 +8,9 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PeerRequest(_message.Message):
-    __slots__ = ("receiver_id", "probe", "indirect_probe", "gossip", "standby_update", "prepare_handover", "complete_handover", "get_report", "move_shards")
+    __slots__ = ("receiver_id", "sender_id", "probe", "indirect_probe", "gossip", "standby_update", "prepare_handover", "complete_handover", "get_report", "move_shards")
     RECEIVER_ID_FIELD_NUMBER: _ClassVar[int]
+    SENDER_ID_FIELD_NUMBER: _ClassVar[int]
     PROBE_FIELD_NUMBER: _ClassVar[int]
     INDIRECT_PROBE_FIELD_NUMBER: _ClassVar[int]
     GOSSIP_FIELD_NUMBER: _ClassVar[int]
@@ -19,6 +20,7 @@ class PeerRequest(_message.Message):
     GET_REPORT_FIELD_NUMBER: _ClassVar[int]
     MOVE_SHARDS_FIELD_NUMBER: _ClassVar[int]
     receiver_id: str
+    sender_id: str
     probe: Probe
     indirect_probe: IndirectProbe
     gossip: ViewEntries
@@ -27,21 +29,23 @@ class PeerRequest(_message.Message):
     complete_handover: CompleteHandover
     get_report: bool
     move_shards: MoveShards
-    def __init__(self, receiver_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ..., get_report: bool = ..., move_shards: _Optional[_Union[MoveShards, _Mapping]] = ...) -> None: ...
+    def __init__(self, receiver_id: _Optional[str] = ..., sender_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ..., get_report: bool = ..., move_shards: _Optional[_Union[MoveShards, _Mapping]] = ...) -> None: ...
 
 class PeerResponse(_message.Message):
-    __slots__ = ("wrong_receiver", "accepted", "entries", "ready_shards", "report")
+    __slots__ = ("wrong_receiver", "accepted", "entries", "ready_shards", "report", "sender_verified")
     WRONG_RECEIVER_FIELD_NUMBER: _ClassVar[int]
     ACCEPTED_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     READY_SHARDS_FIELD_NUMBER: _ClassVar[int]
     REPORT_FIELD_NUMBER: _ClassVar[int]
+    SENDER_VERIFIED_FIELD_NUMBER: _ClassVar[int]
     wrong_receiver: bool
     accepted: bool
     entries: ViewEntries
     ready_shards: _containers.RepeatedScalarFieldContainer[int]
     report: NodeReport
-    def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ..., report: _Optional[_Union[NodeReport, _Mapping]] = ...) -> None: ...
+    sender_verified: bool
+    def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ..., report: _Optional[_Union[NodeReport, _Mapping]] = ..., sender_verified: bool = ...) -> None: ...
 
 class NodeReport(_message.Message):
     __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed")
