@@ -91,7 +91,7 @@ final class LogWalker {
         long nextSlot = tail.getNextSlot(extent);
         return callReader(extent, reader -> reader.findTail(nextSlot, isStreaming))
                 .thenCompose(tailSlot -> readExtent(extent, tailSlot))
- .thenRun(() -> checkReached(extent, tail.getDiscardedPosition()));
+                .thenRun(() -> checkReached(extent, tail.getDiscardedPosition()));
     }
 
     /** Reads the root and, if it still names the epoch with the number {@code epoch}, the log before the durable {@code endSlot}. */

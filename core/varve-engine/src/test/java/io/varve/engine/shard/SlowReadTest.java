@@ -3,9 +3,6 @@ package io.varve.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.shard.ShardFixture.TestNode;
-import io.varve.protocol.v1.CreateDatabase;
-import io.varve.protocol.v1.DatabaseDescriptor;
-import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.ListBlocks;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -24,7 +21,8 @@ class SlowReadTest {
     @Test
     void listingThatOutlastsTheIdleTimeoutOfItsReplicaFindsItsVersion() {
         TestNode leader = fixture.startLeaderWithDatabase();
-        leader.execute(leader.uploadBlocks(fixture.newCommit(Collections.nCopies(REMOVED_BLOCK_COUNT, "old").toArray(String[]::new))));
+        leader.execute(leader.uploadBlocks(fixture.newCommit(
+                Collections.nCopies(REMOVED_BLOCK_COUNT, "old").toArray(String[]::new))));
         fixture.environment.runFor(Duration.ofMinutes(1));
         leader.connection.holdRequests("put .*/root");
         Request.Builder replacement = fixture.newCommit("new");
@@ -39,7 +37,8 @@ class SlowReadTest {
         reader.connection.holdRequests("get .*/index/.*");
         CompletableFuture<Response> listing = reader.shard.readFromStore(fixture.newRequest()
                 .setTimeoutMs(600_000)
-                .setListBlocks(ListBlocks.newBuilder().setTable(ShardFixture.TABLE).setVersion(2))
+                .setListBlocks(
+                        ListBlocks.newBuilder().setTable(ShardFixture.TABLE).setVersion(2))
                 .build());
         fixture.environment.runFor(Duration.ofSeconds(100));
         assertThat(listing).isNotDone();
