@@ -14,6 +14,10 @@ public abstract class ForwardingObjectStore implements ObjectStore {
         this.delegate = delegate;
     }
 
+    final ObjectStore getDelegate() {
+        return delegate;
+    }
+
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
         return delegate.get(key, range);

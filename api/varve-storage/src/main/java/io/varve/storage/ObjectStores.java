@@ -18,6 +18,9 @@ public final class ObjectStores {
             }
             schemes.add(provider.getScheme());
         }
-        throw new IllegalArgumentException("The scheme of store URI '" + uri + "' is not one of " + schemes);
+        throw new IllegalArgumentException(
+                uri.getScheme() == null
+                        ? "The store URI has no scheme; expected one of " + schemes
+                        : "The scheme '" + uri.getScheme() + "' of the store URI is not one of " + schemes);
     }
 }

@@ -7,18 +7,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
 public final class PartitionedObjectStore implements InspectableStore {
-    /** An empty object in every partition, which the listings of this store omit. */
-    private static final String MARKER_KEY = "partitioned";
+    /** Temporary keys, whose absence proves nothing. They need no verified layout, so a check of a store leaves no marker. */
+    private static final String PROBE_PREFIX = "probe/";
 
     private final List<ObjectStore> partitions;
-    private volatile boolean isLayoutVerified;
+    private final Precondition verification;
+    private final Precondition marking;
 
     /** Takes ownership of {@code partitions}: closing this store closes them. */
     public PartitionedObjectStore(List<? extends ObjectStore> partitions) {
@@ -26,53 +27,58 @@ public final class PartitionedObjectStore implements InspectableStore {
             throw new IllegalArgumentException("A partitioned store needs at least one partition");
         }
         this.partitions = List.copyOf(partitions);
+        if (partitions.size() == 1) {
+            ObjectStore server = partitions.get(0);
+            verification = new Precondition(() -> checkNotPartition(server));
+            marking = verification;
+        } else {
+            PartitionLayout layout = new PartitionLayout(this.partitions);
+            verification = new Precondition(layout::verifyPartitions);
+            marking = new Precondition(layout::markPartitions);
+        }
     }
 
-    /**
-     * Fails with {@link StorageException} if {@code store} is a single marked partition, in which a log would seem to end early.
-     * A failed read passes: the caller's own requests retry and report an unavailable store.
-     */
+    /** Fails with {@link StorageException} if {@code store} is one server of a partitioned store, or cannot be read. */
     public static CompletableFuture<Void> checkNotPartition(ObjectStore store) {
         if (store instanceof PartitionedObjectStore) {
             return CompletableFuture.allOf();
         }
-        return store.get(MARKER_KEY, ByteRange.all())
-                .exceptionally(failure -> Optional.empty())
-                .thenAccept(marker -> {
-                    if (marker.isPresent()) {
-                        throw new StorageException(
-                                "The store is one server of a partitioned store; its URI must list all endpoints, in their original order",
-                                null);
-                    }
-                });
+        return store.get(PartitionLayout.MARKER_KEY, ByteRange.all()).thenAccept(marker -> {
+            if (marker.isPresent()) {
+                throw new StorageException(
+                        "The store is one server of a partitioned store; its URI must list all endpoints, in their original order",
+                        null);
+            }
+        });
     }
 
-    /** Marks each partition for {@link #checkNotPartition}. Another call repeats a write that failed. */
+    /** Verifies the partitions and marks them as one store, as the first write does. Another call continues after a failure. */
     public CompletableFuture<Void> markPartitions() {
-        return CompletableFuture.allOf(partitions.stream()
-                .map(partition -> partition.putIfAbsent(MARKER_KEY, ByteBuffer.allocate(0)))
-                .toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(marking.start());
+    }
+
+    /** Returns the number of servers behind {@code store}. */
+    static int countPartitions(ObjectStore store) {
+        if (store instanceof ForwardingObjectStore forwarding) {
+            return countPartitions(forwarding.getDelegate());
+        }
+        return store instanceof PartitionedObjectStore partitioned ? partitioned.partitions.size() : 1;
     }
 
     // Part of the storage format. The multiplication spreads keys that differ only in their last character.
-    private int getPartitionIndex(String key) {
+    static int getPartitionIndex(String key, int partitionCount) {
         long hash = Integer.toUnsignedLong(key.hashCode() * 0x9E3779B9);
-        return (int) ((hash * partitions.size()) >>> 32);
+        return (int) ((hash * partitionCount) >>> 32);
+    }
+
+    private ObjectStore getPartition(String key) {
+        return partitions.get(getPartitionIndex(key, partitions.size()));
     }
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-        CompletableFuture<Optional<StoredObject>> result =
-                partitions.get(getPartitionIndex(key)).get(key, range);
-        return isLayoutVerified ? result : verifyLayout().thenCompose(ignored -> result);
-    }
-
-    /** With another number or order of partitions, existing keys would seem absent, and a log would seem to end early. */
-    private CompletableFuture<Void> verifyLayout() {
-        return CompletableFuture.allOf(IntStream.range(0, partitions.size())
-                        .mapToObj(index -> listPartition(index, "", null).thenAccept(page -> checkKeys(index, page)))
-                        .toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> isLayoutVerified = true);
+        StoreKeys.checkKey(key);
+        return verification.runRequest(key, () -> getPartition(key).get(key, range));
     }
 
     private CompletableFuture<ListPage> listPartition(int index, String prefix, @Nullable String continuation) {
@@ -81,31 +87,28 @@ public final class PartitionedObjectStore implements InspectableStore {
                 .list(prefix, continuation)
                 .thenApply(page -> new ListPage(
                         page.entries().stream()
-                                .filter(entry -> !entry.key().equals(MARKER_KEY))
+                                .filter(entry -> !entry.key().equals(PartitionLayout.MARKER_KEY))
                                 .toList(),
                         page.continuation()));
     }
 
-    private void checkKeys(int index, ListPage page) {
-        for (ListPage.Entry entry : page.entries()) {
-            int expectedIndex = getPartitionIndex(entry.key());
-            if (expectedIndex != index) {
-                throw new StorageException(
-                        "Key '%s' is in partition %d of %d; expected partition %d. The number or order of the partitions has changed"
-                                .formatted(entry.key(), index + 1, partitions.size(), expectedIndex + 1),
-                        null);
-            }
-        }
-    }
-
     @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return partitions.get(getPartitionIndex(key)).putIfAbsent(key, bytes);
+        ByteBuffer content = bytes.duplicate();
+        return runWrite(key, () -> getPartition(key).putIfAbsent(key, content));
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return partitions.get(getPartitionIndex(key)).compareAndSwap(key, token, bytes);
+        ByteBuffer content = bytes.duplicate();
+        return runWrite(key, () -> getPartition(key).compareAndSwap(key, token, content));
+    }
+
+    private CompletableFuture<WriteResult> runWrite(String key, Supplier<CompletableFuture<WriteResult>> write) {
+        StoreKeys.checkKey(key);
+        return marking.runRequest(key, write)
+                .exceptionally(failure ->
+                        StorageException.wrapFailure("Write of " + key, failure).toWriteResult());
     }
 
     /** Lists one partition after another. A continuation is {@code index} or {@code index:partitionContinuation}. */
@@ -113,7 +116,9 @@ public final class PartitionedObjectStore implements InspectableStore {
     public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
         String[] fields = (continuation == null ? "0" : continuation).split(":", 2);
         int index = Integer.parseInt(fields[0]);
-        return listPartition(index, prefix, fields.length == 2 ? fields[1] : null)
+        StoreKeys.checkPrefix(prefix);
+        return verification
+                .runRequest(prefix, () -> listPartition(index, prefix, fields.length == 2 ? fields[1] : null))
                 .thenApply(page -> {
                     if (page.continuation() != null) {
                         return new ListPage(page.entries(), index + ":" + page.continuation());
@@ -126,10 +131,18 @@ public final class PartitionedObjectStore implements InspectableStore {
     @Override
     public CompletableFuture<DeleteResult> delete(List<String> keys) {
         StoreKeys.checkDeleteKeys(keys);
+        List<String> copy = List.copyOf(keys);
+        String commonPrefix = copy.stream().allMatch(key -> key.startsWith(PROBE_PREFIX)) ? PROBE_PREFIX : "";
+        return verification.runRequest(
+                commonPrefix,
+                () -> partitions.size() == 1 ? partitions.get(0).delete(copy) : deleteFromPartitions(copy));
+    }
+
+    private CompletableFuture<DeleteResult> deleteFromPartitions(List<String> keys) {
         Map<Integer, List<String>> keysByPartition = new TreeMap<>();
         for (String key : keys) {
             keysByPartition
-                    .computeIfAbsent(getPartitionIndex(key), index -> new ArrayList<>())
+                    .computeIfAbsent(getPartitionIndex(key, partitions.size()), index -> new ArrayList<>())
                     .add(key);
         }
         CompletableFuture<Map<String, StorageException>> failures = CompletableFuture.completedFuture(new TreeMap<>());
@@ -177,5 +190,32 @@ public final class PartitionedObjectStore implements InspectableStore {
     @Override
     public void close() {
         partitions.forEach(ObjectStore::close);
+    }
+
+    /** A step that concurrent requests share. It runs again after a failure, and never after a success. */
+    private static final class Precondition {
+        private final Supplier<CompletableFuture<?>> step;
+        private volatile @Nullable CompletableFuture<?> result;
+
+        Precondition(Supplier<CompletableFuture<?>> step) {
+            this.step = step;
+        }
+
+        synchronized CompletableFuture<?> start() {
+            CompletableFuture<?> current = result;
+            if (current == null || current.isCompletedExceptionally()) {
+                current = step.get();
+                result = current;
+            }
+            return current;
+        }
+
+        <T> CompletableFuture<T> runRequest(String keyOrPrefix, Supplier<CompletableFuture<T>> request) {
+            CompletableFuture<?> current = result;
+            boolean isSatisfied = current != null && current.isDone() && !current.isCompletedExceptionally();
+            return isSatisfied || keyOrPrefix.startsWith(PROBE_PREFIX)
+                    ? request.get()
+                    : start().thenCompose(ignored -> request.get());
+        }
     }
 }

@@ -20,32 +20,52 @@ public final class StoreProbe {
     private StoreProbe() {}
 
     /**
-     * Probes a few random keys under {@code keyPrefix} and deletes them, in five round trips. The future fails with {@link
+     * Probes a few random keys under {@code keyPrefix} in each partition and deletes them, in five round trips. The future fails with {@link
      * ConditionNotEnforcedException} if the store ignores a condition, and with {@link StorageException} if the probe
      * was inconclusive and may be retried.
      */
     public static CompletableFuture<Void> verifyConditions(
             ObjectStore store, String keyPrefix, RandomGenerator random) {
         String baseKey = keyPrefix + HexFormat.of().toHexDigits(random.nextLong());
-        List<String> keys = new ArrayList<>(List.of(baseKey));
+        List<String> keys = new ArrayList<>();
         List<CompletableFuture<?>> steps = new ArrayList<>();
-        for (int index = 0; index < RACE_COUNT; index++) {
-            keys.add(baseKey + "-" + index);
-            steps.add(verifyRaces(store, baseKey + "-" + index));
+        int partitionCount = PartitionedObjectStore.countPartitions(store);
+        for (int index = 0; index < partitionCount; index++) {
+            List<String> partitionKeys = selectKeys(baseKey, index, partitionCount);
+            keys.addAll(partitionKeys);
+            partitionKeys.stream().skip(1).forEach(key -> steps.add(verifyRaces(store, key)));
+            steps.add(verifySequence(store, partitionKeys.get(0)));
         }
-        steps.add(verifySequence(store, baseKey));
         String directory = keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1);
         steps.add(retryRequest(() -> store.list(directory, null), MAX_ATTEMPTS));
         CompletableFuture<Void> deletion = awaitAll(steps)
                 .thenCompose(ignored ->
                         retryRequest(() -> store.delete(keys).thenAccept(DeleteResult::checkConfirmed), MAX_ATTEMPTS));
         steps.add(deletion);
-        // The first failure in this order is reported, so an inconclusive step never hides a violation.
+        // Violations are reported first, so an inconclusive step never hides one.
         CompletableFuture<Void> outcome = awaitAll(steps);
+        for (CompletableFuture<?> step : steps) {
+            outcome =
+                    outcome.thenCompose(ignored -> CompletableFuture.allOf(step).exceptionally(failure -> {
+                        if (failure.getCause() instanceof ConditionNotEnforcedException violation) {
+                            throw violation;
+                        }
+                        return null;
+                    }));
+        }
         for (CompletableFuture<?> step : steps) {
             outcome = outcome.thenCompose(ignored -> CompletableFuture.allOf(step));
         }
         return outcome;
+    }
+
+    /** Returns keys of one partition: that of the sequence, and then those of the races. */
+    private static List<String> selectKeys(String baseKey, int partitionIndex, int partitionCount) {
+        return IntStream.iterate(-1, suffix -> suffix + 1)
+                .mapToObj(suffix -> suffix < 0 ? baseKey : baseKey + "-" + suffix)
+                .filter(key -> PartitionedObjectStore.getPartitionIndex(key, partitionCount) == partitionIndex)
+                .limit(1 + RACE_COUNT)
+                .toList();
     }
 
     private static CompletableFuture<Void> verifySequence(ObjectStore store, String key) {

@@ -1,6 +1,7 @@
 package io.varve.storage;
 
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +10,16 @@ import java.util.TreeMap;
 public final class StoreUris {
     private StoreUris() {}
 
+    /** Like {@link URI#create}, but an error does not quote {@code text}, which might hold a secret. */
+    public static URI parseUri(String text) {
+        try {
+            return new URI(text);
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(
+                    "The store URI is malformed: " + e.getReason() + " at index " + e.getIndex());
+        }
+    }
+
     /** Returns the query parameters of {@code uri}. An error never quotes a value, which might be a secret. */
     public static Map<String, String> parseParameters(URI uri, List<String> allowedNames) {
         Map<String, String> parameters = new TreeMap<>();
@@ -16,8 +27,9 @@ public final class StoreUris {
         for (String parameter : query == null ? new String[0] : query.split("&", -1)) {
             String[] fields = parameter.split("=", 2);
             if (!allowedNames.contains(fields[0])) {
-                throw new IllegalArgumentException(
-                        "Store URI parameter '" + fields[0] + "' is not one of " + allowedNames);
+                // Text that is no name may be the rest of a secret that contains '&'.
+                String name = fields.length == 2 && fields[0].matches("[\\w-]+") ? " '" + fields[0] + "'" : "";
+                throw new IllegalArgumentException("Store URI parameter" + name + " is not one of " + allowedNames);
             }
             if (fields.length != 2 || parameters.put(fields[0], fields[1]) != null) {
                 throw new IllegalArgumentException("Store URI parameter '" + fields[0] + "' needs exactly one value");

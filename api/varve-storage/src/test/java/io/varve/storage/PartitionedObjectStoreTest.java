@@ -42,8 +42,11 @@ class PartitionedObjectStoreTest {
         };
         ObjectStore store = new PartitionedObjectStore(List.of(new MemoryObjectStore(), failing));
         DeleteResult result = store.delete(createObjects(store, 20)).join();
-        assertThat(result.failures()).isNotEmpty().containsOnlyKeys(Listings.listKeys(failing));
-        assertThat(Listings.listKeys(store)).isEqualTo(Listings.listKeys(failing));
+        List<String> expected = Listings.listKeys(failing).stream()
+                .filter(key -> !key.equals(PartitionLayout.MARKER_KEY))
+                .toList();
+        assertThat(result.failures()).isNotEmpty().containsOnlyKeys(expected);
+        assertThat(Listings.listKeys(store)).isEqualTo(expected);
     }
 
     @Test

@@ -38,9 +38,11 @@ import io.varve.cli.transaction.TransactionCommand;
 import io.varve.node.NodeCommand;
 import io.varve.node.options.DurationConverter;
 import io.varve.protocol.RequestId;
+import io.varve.storage.StoreUris;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +125,7 @@ public final class VarveCommand implements Invocation.Holder {
                     .setExpandAtFiles(false)
                     .setCaseInsensitiveEnumValuesAllowed(true)
                     .registerConverter(Duration.class, new DurationConverter())
+                    .registerConverter(URI.class, Arguments.createConverter(StoreUris::parseUri))
                     .registerConverter(RequestId.class, Arguments.createConverter(RequestId::parse))
                     .setExecutionStrategy(parseResult -> executeParsed(parseResult, libraries))
                     .setOut(new PrintWriter(invocation.getStdout(), true, StandardCharsets.UTF_8))

@@ -9,6 +9,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreProbe;
+import io.varve.storage.StoreUris;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -33,6 +34,8 @@ final class LogStoreCheck {
     private LogStoreCheck() {}
 
     static void checkLogStores(String mainUri, ObjectStore mainStore, List<String> uris) {
+        // The adapters refuse a URI with credentials, which the errors below would quote.
+        uris.forEach(uri -> ObjectStores.open(StoreUris.parseUri(uri)).close());
         checkArgument(!uris.contains(mainUri), "--log-store '%s' is also --store", mainUri);
         checkFailureDomains(mainUri, uris);
         checkRemainingStores(Map.of(mainUri, mainStore), uris);

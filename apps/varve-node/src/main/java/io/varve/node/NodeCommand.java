@@ -6,15 +6,13 @@ import io.varve.node.options.DurationConverter;
 import io.varve.server.NodeAddresses;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
-import io.varve.server.Startup;
 import io.varve.server.TakeoverWarmUp;
 import io.varve.server.logging.AsyncLog;
 import io.varve.server.logging.JsonLogLayout;
 import io.varve.server.placement.PlacementOptions;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
-import io.varve.storage.PartitionedObjectStore;
-import java.net.URI;
+import io.varve.storage.StoreUris;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -178,8 +176,8 @@ public final class NodeCommand implements Callable<Integer> {
         }
         CountDownLatch stopped = new CountDownLatch(1);
         try (AsyncLog log = AsyncLog.installAtRoot();
-                ObjectStore store = ObjectStores.open(URI.create(storeUri))) {
-            Startup.awaitResult(PartitionedObjectStore.checkNotPartition(store));
+                ObjectStore store = ObjectStores.open(StoreUris.parseUri(storeUri))) {
+
             NodeOptions options = buildOptions();
             LogStoreCheck.checkLogStores(storeUri, store, logStoreUris);
             NodeServer server = NodeServer.start(
@@ -191,9 +189,6 @@ public final class NodeCommand implements Callable<Integer> {
                 stopped.countDown();
             };
             Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "varve-shutdown"));
-            if (store instanceof PartitionedObjectStore partitioned) {
-                Startup.awaitResult(partitioned.markPartitions());
-            }
             commandLine.getOut().println(READY_PREFIX + server.getAddress());
             commandLine.getOut().flush();
             TakeoverWarmUp.startInBackground();

@@ -25,6 +25,7 @@ final class ObjectLog implements Closeable {
     private final Path directory;
     private final long targetFileBytes;
     private final FileChannel lockChannel;
+    private final FileChannel rangeChannel;
     private final Deque<LogFile> files = new ArrayDeque<>();
     private long nextFileNumber;
 
@@ -33,6 +34,11 @@ final class ObjectLog implements Closeable {
         this.targetFileBytes = targetFileBytes;
         createDirectory(directory.toAbsolutePath());
         lockChannel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        rangeChannel = FileChannel.open(
+                directory.resolve("synced"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE);
     }
 
     /** Locks the directory and replays every record in order. A null object is a delete. */
@@ -47,16 +53,43 @@ final class ObjectLog implements Closeable {
                     .sorted()
                     .toList();
         }
+        SyncedRange range = SyncedRange.readFrom(rangeChannel);
+        if (range != null) {
+            for (long number = range.firstFileNumber(); number <= range.lastFileNumber(); number++) {
+                if (!Files.exists(getFilePath(number))) {
+                    throw new IOException("The file " + getFilePath(number) + " is missing");
+                }
+            }
+        }
         for (String name : names) {
-            files.add(new LogFile(directory.resolve(name)));
+            LogFile file = new LogFile(directory.resolve(name));
+            files.add(file);
             nextFileNumber = HexFormat.fromHexDigitsToLong(name, 0, 16) + 1;
-            replayFile(files.getLast(), files.size() == names.size(), consumer);
+            boolean isLast = files.size() == names.size();
+            long validSize = replayFile(file, isLast, consumer);
+            if (isLast ? !mayBeTorn(file, validSize, range) : validSize < file.getSize()) {
+                throw createCorruptionException(file, validSize);
+            }
+            file.truncateTo(validSize);
         }
         if (files.isEmpty()) {
             addFile();
         }
-        syncData();
         syncDirectory(directory);
+        syncData();
+    }
+
+    /** Returns whether the last file's bytes from {@code offset} on can be unconfirmed writes. */
+    private boolean mayBeTorn(LogFile file, long offset, @Nullable SyncedRange range) throws IOException {
+        if (range != null) {
+            return range.lastFileNumber() < nextFileNumber - 1 || offset >= range.lastFileSize();
+        }
+        for (long laterOffset = offset + 1; laterOffset < file.getSize(); laterOffset++) {
+            if (file.readRecord(laterOffset, true) != null) {
+                return false;
+            }
+        }
+        return true;
     }
 
     LogFile getWritableFile() throws IOException {
@@ -69,6 +102,12 @@ final class ObjectLog implements Closeable {
 
     void syncData() throws IOException {
         files.getLast().syncData();
+        // This needs no sync of its own: an older range only claims less.
+        new SyncedRange(
+                        nextFileNumber - files.size(),
+                        nextFileNumber - 1,
+                        files.getLast().getSize())
+                .writeTo(rangeChannel);
     }
 
     /** Whether garbage exceeds both one file and a third of the log. */
@@ -84,8 +123,10 @@ final class ObjectLog implements Closeable {
 
     /** Deletes the oldest file, after making the copies of its live records durable. */
     void deleteOldestFile() throws IOException {
-        getWritableFile().syncData();
+        getWritableFile();
         LogFile file = files.removeFirst();
+        syncData();
+        rangeChannel.force(false);
         file.close();
         Files.delete(file.getFilePath());
         // If a later deletion became durable first, this file's puts could outlive their delete records.
@@ -94,7 +135,8 @@ final class ObjectLog implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (lockChannel) {
+        try (lockChannel;
+                rangeChannel) {
             for (LogFile file : files) {
                 file.close();
             }
@@ -109,17 +151,14 @@ final class ObjectLog implements Closeable {
         }
     }
 
-    private static void replayFile(LogFile file, boolean isLast, BiConsumer<String, @Nullable StoredObject> consumer)
+    /** Returns the offset at which the valid records end. */
+    private static long replayFile(LogFile file, boolean isLast, BiConsumer<String, @Nullable StoredObject> consumer)
             throws IOException {
         long offset = 0;
         while (offset < file.getSize()) {
             LogFile.LogRecord record = file.readRecord(offset, isLast);
             if (record == null) {
-                if (!isLast) {
-                    throw createCorruptionException(file, offset);
-                }
-                file.truncateTo(offset);
-                return;
+                break;
             }
             if (record.object() == null) {
                 file.addGarbageBytes(record.endOffset() - offset);
@@ -127,6 +166,7 @@ final class ObjectLog implements Closeable {
             consumer.accept(record.path(), record.object());
             offset = record.endOffset();
         }
+        return offset;
     }
 
     static IOException createCorruptionException(LogFile file, long offset) {
@@ -134,8 +174,12 @@ final class ObjectLog implements Closeable {
     }
 
     private void addFile() throws IOException {
-        files.add(new LogFile(directory.resolve(HexFormat.of().toHexDigits(nextFileNumber++) + FILE_SUFFIX)));
+        files.add(new LogFile(getFilePath(nextFileNumber++)));
         syncDirectory(directory);
+    }
+
+    private Path getFilePath(long fileNumber) {
+        return directory.resolve(HexFormat.of().toHexDigits(fileNumber) + FILE_SUFFIX);
     }
 
     private static void createDirectory(Path path) throws IOException {

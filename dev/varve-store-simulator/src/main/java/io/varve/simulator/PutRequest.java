@@ -1,6 +1,7 @@
 package io.varve.simulator;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** PutObject. {@code bucketPath} is the bucket name followed by a slash. */
@@ -10,7 +11,9 @@ record PutRequest(
         SlabBody body,
         long contentHash,
         boolean ifAbsent,
-        @Nullable String ifMatch) implements S3Request {
+        @Nullable String ifMatch,
+        Map<String, String> echoedHeaders)
+        implements S3Request {
     @Override
     public Operation operation() {
         return Operation.PUT;
@@ -45,7 +48,9 @@ record PutRequest(
             return S3Error.PRECONDITION_FAILED.toResponse();
         }
         table.putObject(path, body, contentHash);
-        return new Response(200).setHeader("ETag", StoredObject.formatEtag(contentHash));
+        Response response = new Response(200).setHeader("ETag", StoredObject.formatEtag(contentHash));
+        echoedHeaders.forEach(response::setHeader);
+        return response;
     }
 
     @Override

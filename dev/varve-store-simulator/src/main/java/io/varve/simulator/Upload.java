@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.Map;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
@@ -92,7 +93,8 @@ final class Upload {
                 body,
                 contentHash.getAsLong(),
                 headers.contains("If-None-Match"),
-                headers.get("If-Match"));
+                headers.get("If-Match"),
+                expectedChecksum == null ? Map.of() : Map.of(checksumHeader, expectedChecksum));
     }
 
     void releaseBody() {

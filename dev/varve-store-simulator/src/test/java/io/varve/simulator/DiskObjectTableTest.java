@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskObjectTableTest {
     private static final int FILE_BYTES = 8_192;
@@ -77,7 +79,7 @@ class DiskObjectTableTest {
     }
 
     private long getDirectoryBytes() {
-        return Arrays.stream(directory.toFile().listFiles())
+        return Arrays.stream(directory.toFile().listFiles((parent, name) -> name.endsWith(".objects")))
                 .mapToLong(File::length)
                 .sum();
     }
@@ -87,11 +89,60 @@ class DiskObjectTableTest {
         body.appendBytes(bytes, bytes.length);
         return executeRequest(
                 table,
-                new PutRequest("b/", key, body, StoredObject.CONTENT_HASHER.hashBytesToLong(bytes), false, null));
+                new PutRequest(
+                        "b/", key, body, StoredObject.CONTENT_HASHER.hashBytesToLong(bytes), false, null, Map.of()));
     }
 
     private static CompletableFuture<Response> executeRequest(ObjectTable table, S3Request request) {
         return table.executeRequest(
                 request, new FaultPlan(new LatencyModel(LatencyProfile.NONE), new SplittableRandom(0), 0));
+    }
+
+    @Test
+    void damageToAnyByteOfASyncedRecordFailsTheStartAndChangesNothing() throws Exception {
+        try (DiskObjectTable table = new DiskObjectTable(directory, FILE_BYTES)) {
+            putObject(table, "first", new byte[4]).join();
+            putObject(table, "second", new byte[4]).join();
+        }
+        Path file = directory.resolve("0000000000000000.objects");
+        byte[] original = Files.readAllBytes(file);
+        for (int index = 0; index < original.length; index++) {
+            byte[] flipped = original.clone();
+            flipped[index] ^= 1;
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, index))) {
+                Files.write(file, damaged);
+                assertThatThrownBy(() -> new DiskObjectTable(directory, FILE_BYTES))
+                        .hasMessageContaining(file.toString());
+                assertThat(file).hasBinaryContent(damaged);
+            }
+        }
+    }
+
+    /** Releases before 0.4.0 did not record the synced size. */
+    @Test
+    void validRecordAfterDamageIsNoTornTailWithoutTheSyncedSize() throws Exception {
+        try (DiskObjectTable table = new DiskObjectTable(directory, FILE_BYTES)) {
+            putObject(table, "first", new byte[4]).join();
+            putObject(table, "second", new byte[4]).join();
+        }
+        Files.deleteIfExists(directory.resolve("synced"));
+        Path file = directory.resolve("0000000000000000.objects");
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[4]++;
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> new DiskObjectTable(directory, FILE_BYTES)).hasMessageContaining(file.toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void missingFileFailsTheStart(int fileNumber) throws Exception {
+        try (DiskObjectTable table = new DiskObjectTable(directory, FILE_BYTES)) {
+            for (int index = 0; index < 3; index++) {
+                putObject(table, "key" + index, new byte[FILE_BYTES]).join();
+            }
+        }
+        Path file = directory.resolve("%016x.objects".formatted(fileNumber));
+        Files.delete(file);
+        assertThatThrownBy(() -> new DiskObjectTable(directory, FILE_BYTES)).hasMessageContaining(file.toString());
     }
 }

@@ -87,8 +87,11 @@ class DurabilityTest extends SimulatorTestBase {
         SimulatorConfig config = createConfig().directory(directory);
         restartSimulator(config);
         String etag = putObject("intact", "a").headers().get("ETag");
+        byte[] syncedRange = Files.readAllBytes(directory.resolve("synced"));
         putObject("torn", "0123456789");
         simulator.close();
+        // A write can be torn only before its sync.
+        Files.write(directory.resolve("synced"), syncedRange);
         Path file = directory.resolve("0000000000000000.objects");
         byte[] bytes = Files.readAllBytes(file);
         byte[] remaining = Arrays.copyOf(bytes, bytes.length - lostByteCount);

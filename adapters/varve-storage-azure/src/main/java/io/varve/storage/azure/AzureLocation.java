@@ -35,7 +35,7 @@ record AzureLocation(String account, String container, String prefix, String end
                     "An Azure endpoint must have the form http[s]://host[:port[/" + account + "]]");
         }
         // Without a port, the SDK takes the path for a container and drops it.
-        URI url = URI.create(endpoint);
+        URI url = StoreUris.parseUri(endpoint);
         if (url.getPath().length() > 1 && url.getPort() < 0) {
             throw new IllegalArgumentException("Azure endpoint '%s' has a path, and so needs a port: %s://%s:%d%s"
                     .formatted(

@@ -58,6 +58,7 @@ final class BlobClients {
         return new BlobServiceClientBuilder()
                 .endpoint(location.endpoint())
                 .httpClient(HTTP_CLIENT)
+                .addPolicy(new ResponseValidator())
                 // The newest version that Azurite, on which the adapter is tested, accepts.
                 .serviceVersion(BlobServiceVersion.V2025_11_05)
                 .retryOptions(new RequestRetryOptions(RetryPolicyType.FIXED, 1, (Duration) null, null, null, null));

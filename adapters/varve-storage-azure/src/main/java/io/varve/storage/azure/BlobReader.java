@@ -9,6 +9,7 @@ import com.azure.storage.blob.specialized.BlockBlobAsyncClient;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
+import io.varve.storage.internal.ErrorPages;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -87,6 +88,7 @@ final class BlobReader {
                         requestTimeout,
                         length)
                 .map(bytes -> {
+                    ErrorPages.checkObjectType(headers.getContentType());
                     String token = AzureErrors.requireToken(headers.getETag());
                     if (response.getStatusCode() != 206) {
                         return new Part(0, ByteBuffer.wrap(bytes), token, length);

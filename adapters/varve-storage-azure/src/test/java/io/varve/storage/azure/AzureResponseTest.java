@@ -295,4 +295,44 @@ class AzureResponseTest {
             exchange.close();
         };
     }
+
+    private static HttpHandler servePage(int status, String contentType, String body) {
+        return exchange -> {
+            exchange.getResponseHeaders().add("Content-Type", contentType);
+            exchange.getResponseHeaders().add("ETag", "a");
+            exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        };
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "application/json,{}",
+        "application/xml,<Error><Code>InternalError</Code></Error>",
+        "application/xml,<EnumerationResults></EnumerationResults>",
+        "application/xml,''",
+        "text/html,<html>Down for maintenance</html>"
+    })
+    void rejectsAnErrorPageWithStatus200(String contentType, String body) {
+        handler = servePage(200, contentType, body);
+
+        assertThatThrownBy(store.list("", null)::join).hasCauseInstanceOf(StorageException.class);
+        assertThatThrownBy(store.get("key", ByteRange.all())::join).hasCauseInstanceOf(StorageException.class);
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+        assertThat(store.delete(List.of("key")).join().failures()).containsOnlyKeys("key");
+    }
+
+    @Test
+    void rejectsAConfirmationWithABodyOrAnotherChecksum() {
+        handler = servePage(201, "application/json", "{}");
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+        handler = servePage(202, "application/json", "{}");
+        assertThat(store.delete(List.of("key")).join().failures()).containsOnlyKeys("key");
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("Content-MD5", "AAAAAAAAAAAAAAAAAAAAAA==");
+            servePage(201, "", "").handle(exchange);
+        };
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+    }
 }

@@ -35,7 +35,7 @@ record S3Location(
         }
         if (bucket == null || !bucket.matches("[A-Za-z0-9][A-Za-z0-9._-]*") || uri.getFragment() != null) {
             throw new IllegalArgumentException(
-                    "Store URI '" + uri + "' must have the form s3://bucket[/prefix][?endpoint=URL&region=REGION]");
+                    "An S3 store URI must have the form s3://bucket[/prefix][?endpoint=URL&region=REGION]");
         }
         String path = uri.getPath();
         String prefix = (path.endsWith("/") ? path : path + "/").substring(1);
@@ -44,7 +44,7 @@ record S3Location(
                 StoreUris.parseParameters(uri, List.of("endpoint", "region", "credentials", "sse", "kms-key-id"));
         String region = parameters.get("region");
         if (region != null && !region.matches("[A-Za-z0-9-]+")) {
-            throw new IllegalArgumentException("S3 region '" + region + "' must consist of [A-Za-z0-9-]");
+            throw new IllegalArgumentException("The S3 region must consist of [A-Za-z0-9-]");
         }
         String endpoints = parameters.get("endpoint");
         S3Location location = new S3Location(
@@ -88,7 +88,7 @@ record S3Location(
         }
         if (keyId != null) {
             if (!keyId.matches("[A-Za-z0-9:/_-]+")) {
-                throw new IllegalArgumentException("kms-key-id '" + keyId + "' must be a key id, an alias or an ARN");
+                throw new IllegalArgumentException("kms-key-id must be a key id, an alias or an ARN");
             }
             headers.put(KEY_ID_HEADER, keyId);
         }
@@ -100,18 +100,19 @@ record S3Location(
                 .map(S3Location::parseEndpoint)
                 .toList();
         if (endpoints.stream().distinct().count() < endpoints.size()) {
-            throw new IllegalArgumentException("S3 endpoint list '" + value + "' contains a duplicate");
+            throw new IllegalArgumentException("The S3 endpoint list contains a duplicate");
         }
         return endpoints;
     }
 
     private static URI parseEndpoint(String value) {
         if (value.matches("https?://[^/?#@\\s]+/?")) {
-            URI endpoint = URI.create(value.replaceFirst("/$", ""));
+            URI endpoint = StoreUris.parseUri(value.replaceFirst("/$", ""));
             if (endpoint.getHost() != null && endpoint.getPort() <= 65_535) {
                 return endpoint;
             }
         }
-        throw new IllegalArgumentException("S3 endpoint '" + value + "' must have the form http[s]://host[:port]");
+        throw new IllegalArgumentException(
+                "An S3 endpoint must have the form http[s]://host[:port], without credentials");
     }
 }

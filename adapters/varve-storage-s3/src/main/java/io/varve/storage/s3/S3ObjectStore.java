@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 adapter for one endpoint. It sends each request once; retries are the caller's (R1). */
@@ -22,6 +23,7 @@ final class S3ObjectStore implements InspectableStore {
 
     private final S3Location location;
     private final BucketClient client;
+    private volatile boolean hasEchoedChecksum;
 
     S3ObjectStore(S3Location location, BucketClient client) {
         this.location = location;
@@ -57,10 +59,34 @@ final class S3ObjectStore implements InspectableStore {
     private CompletableFuture<WriteResult> putObject(
             String key, String conditionHeader, String conditionValue, ByteBuffer bytes) {
         StoreKeys.checkKey(key);
-        return client.sendPut(requests -> requests.createPut(key, conditionHeader, conditionValue, bytes))
-                .thenApply(S3Responses::parsePut)
+        AtomicReference<String> checksum = new AtomicReference<>();
+        return client.sendPut(requests -> {
+                    S3Requests.Unsigned request = requests.createPut(key, conditionHeader, conditionValue, bytes);
+                    checksum.set(request.head()
+                            .firstMatchingHeader(S3Requests.CHECKSUM_HEADER)
+                            .orElseThrow());
+                    return request;
+                })
+                .thenApply(response -> {
+                    WriteResult result = S3Responses.parsePut(response);
+                    if (result instanceof WriteResult.Applied) {
+                        checkEchoedChecksum(response, checksum.get());
+                    }
+                    return result;
+                })
                 .exceptionally(failure -> StorageException.wrapFailure("S3 write of " + key, failure)
                         .toWriteResult());
+    }
+
+    /** Some compatible servers echo no checksum. Once this one has, a reply without it is not from the store. */
+    private void checkEchoedChecksum(HttpReply response, @Nullable String expected) {
+        String actual = response.headers().get(S3Requests.CHECKSUM_HEADER);
+        if (actual == null ? hasEchoedChecksum : !actual.equals(expected)) {
+            throw new StorageException("the response has the checksum " + actual + "; expected " + expected, null);
+        }
+        if (actual != null) {
+            hasEchoedChecksum = true;
+        }
     }
 
     @Override

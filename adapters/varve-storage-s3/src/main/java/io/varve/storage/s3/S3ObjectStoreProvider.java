@@ -21,7 +21,9 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
     @Override
     public ObjectStore open(URI uri) {
         S3Location location = S3Location.parseUri(uri);
-        return open(location, S3Credentials.findCredentials(location), REQUEST_TIMEOUT);
+        ObjectStore store = open(location, S3Credentials.findCredentials(location), REQUEST_TIMEOUT);
+        // This refuses one server of a partitioned store.
+        return location.endpoints().size() == 1 ? new PartitionedObjectStore(List.of(store)) : store;
     }
 
     /** Opens the store with static credentials. */

@@ -13,6 +13,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** Builds S3 requests. Keys are relative to the store's prefix, have passed {@link io.varve.storage.StoreKeys} and need no escaping. */
 final class S3Requests {
+    static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
+
     private static final ByteBuffer EMPTY_BODY = ByteBuffer.allocate(0);
 
     /** A request for the object {@code key}, or for the bucket if {@code key} is empty. */
@@ -100,6 +102,6 @@ final class S3Requests {
         byte[] bytes = ByteBuffer.allocate(Integer.BYTES)
                 .putInt((int) checksum.getValue())
                 .array();
-        head.putHeader("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(bytes));
+        head.putHeader(CHECKSUM_HEADER, Base64.getEncoder().encodeToString(bytes));
     }
 }

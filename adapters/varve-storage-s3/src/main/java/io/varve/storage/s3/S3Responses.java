@@ -10,6 +10,7 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.ErrorPages;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -42,7 +43,15 @@ final class S3Responses {
 
     static WriteResult parsePut(HttpReply response) {
         if (response.status() == 200) {
-            return new WriteResult.Applied(getToken(response), findDateMillis(response));
+            String token = getToken(response);
+            if (response.body().isReadable()) {
+                throw new StorageException(
+                        "expected no body, received a document with " + describeError(response),
+                        null,
+                        classifyError(response),
+                        response.status());
+            }
+            return new WriteResult.Applied(token, findDateMillis(response));
         }
         if (response.status() == 412 || isKeyAbsent(response)) {
             return new WriteResult.ConditionFailed();
@@ -69,6 +78,7 @@ final class S3Responses {
         } else {
             checkStatus(response);
         }
+        ErrorPages.checkObjectType(response.headers().get(HttpHeaderNames.CONTENT_TYPE));
         long start = range.getStart(objectSize);
         long end = range.getEnd(objectSize);
         if (start < end && (start < bodyOffset || end > bodyOffset + bodyLength)) {

@@ -57,7 +57,7 @@ class S3EnvironmentTest {
         assertThat(readKey(server.getStoreUri("http://127.0.0.1"), KEYS)).contains("Optional.empty");
         assertThat(readKey(server.getStoreUri("http://127.0.0.1"), Map.of())).contains("Optional.empty");
         assertThat(server.requests.get(0).authorization()).contains("Credential=environment-key/");
-        assertThat(server.requests.get(1).authorization()).contains("Credential=profile-key/");
+        assertThat(server.requests.get(2).authorization()).contains("Credential=profile-key/");
     }
 
     @Test
@@ -115,7 +115,9 @@ class S3EnvironmentTest {
                     .contains("SSLHandshakeException");
             assertThat(readKey(tlsServer.getStoreUri("https://127.0.0.1"), KEYS))
                     .contains("SSLHandshakeException");
-            assertThat(tlsServer.requests).hasSize(1);
+            assertThat(tlsServer.requests)
+                    .as("the partition marker and the key")
+                    .hasSize(2);
         }
     }
 

@@ -2,10 +2,12 @@ package io.varve.storage.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
@@ -181,5 +183,48 @@ class S3ResponseTest {
                         .map(ScriptedServer.Request::clientPort)
                         .distinct())
                 .hasSizeLessThanOrEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "text/html,<html>Down for maintenance</html>",
+        "application/xml,<Error><Code>InternalError</Code></Error>",
+        "application/problem+json,{}"
+    })
+    void rejectsAnErrorPageWithStatus200AndAnEntityTag(String contentType, String body) {
+        server.setResponse(200, body, Map.of("ETag", "a", "Content-Type", contentType));
+
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+        assertThatThrownBy(store.get("key", ByteRange.all())::join).hasMessageContaining(contentType);
+    }
+
+    @Test
+    void requiresTheChecksumFromAServerThatEchoesIt() {
+        server.setResponse(200, "", Map.of("ETag", "a", "x-amz-checksum-crc32c", "AAAAAA=="));
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(0)).join()).isInstanceOf(WriteResult.Applied.class);
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+
+        server.setResponse(200, "", Map.of("ETag", "a"));
+        assertThat(store.putIfAbsent("key", ByteBuffer.allocate(0)).join()).isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s3://varve?endpoint=http://admin:hidden@127.0.0.1:1",
+                "s3://varve?endpoint=http://admin:hidden",
+                "s3://varve?endpoint=http://hidden%7C",
+                "s3://varve?endpoint=http://admin:hidden#1@127.0.0.1:1",
+                "s3://varve?endpoint=http://admin:1&hidden@127.0.0.1:1",
+                "s3://key:hidden/1@varve",
+                "s3://varve?region=hidden/",
+                "s3://varve?kms-key-id=hidden!",
+                "s3a://key:hidden@varve",
+                "file:///store?password=hidden"
+            })
+    void errorAboutAUriQuotesNoValue(String uri) {
+        assertThat(catchThrowable(() -> ObjectStores.open(URI.create(uri))))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageNotContaining("hidden");
     }
 }

@@ -172,10 +172,7 @@ final class CheckContext implements AutoCloseable {
         List<String> keys = names.stream().map(name -> prefix + name).toList();
         for (int start = 0; start < keys.size(); start += ObjectStore.MAX_DELETE_KEYS) {
             List<String> batch = keys.subList(start, Math.min(keys.size(), start + ObjectStore.MAX_DELETE_KEYS));
-            assertEquals(
-                    "Delete failures",
-                    Map.of(),
-                    awaitResult(store.delete(batch)).failures());
+            awaitResult(store.delete(batch)).checkConfirmed();
         }
     }
 

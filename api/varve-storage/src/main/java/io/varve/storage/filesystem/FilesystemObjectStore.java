@@ -26,6 +26,7 @@ public final class FilesystemObjectStore implements ObjectStore {
     private static final int MAX_QUEUED_OPERATIONS = 16_384;
     private static final int TIMEOUT_SECONDS = 60;
 
+    private final RootIdentity identity;
     private final ObjectFiles files;
     private final DirectoryLister lister;
     private final ThreadPoolExecutor executor;
@@ -33,7 +34,8 @@ public final class FilesystemObjectStore implements ObjectStore {
     /** Opens the store in {@code directory}, which the first write creates. */
     public FilesystemObjectStore(Path directory) {
         Path root = directory.toAbsolutePath();
-        files = new ObjectFiles(root);
+        identity = new RootIdentity(root);
+        files = new ObjectFiles(root, identity);
         lister = new DirectoryLister(root);
         executor = new ThreadPoolExecutor(
                 THREAD_COUNT,
@@ -85,7 +87,7 @@ public final class FilesystemObjectStore implements ObjectStore {
         return submitOperation("delete of " + copy.size() + " keys", () -> files.deleteObjects(copy));
     }
 
-    private interface Operation<T> {
+    interface Operation<T> {
         T run() throws IOException;
     }
 
@@ -107,7 +109,11 @@ public final class FilesystemObjectStore implements ObjectStore {
         try {
             executor.execute(() -> {
                 try {
-                    result.complete(operation.run());
+                    // The first check protects another store at this path, and the second one validates the result.
+                    identity.verifyRoot();
+                    T value = operation.run();
+                    identity.verifyRoot();
+                    result.complete(value);
                 } catch (IOException | RuntimeException e) {
                     result.completeExceptionally(e);
                 }

@@ -18,7 +18,7 @@ public final class FilesystemObjectStoreProvider implements ObjectStoreProvider 
             return new FilesystemObjectStore(Path.of(uri));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
-                    "Store URI '" + uri + "' must have the form file:///absolute/directory: " + e.getMessage(), e);
+                    "A file store URI must have the form file:///absolute/directory: " + e.getMessage(), e);
         }
     }
 }

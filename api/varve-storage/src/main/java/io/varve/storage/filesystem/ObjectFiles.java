@@ -30,11 +30,13 @@ final class ObjectFiles {
     private static final long BACKOFF_STEP_NANOS = 1_000_000;
 
     private final Path root;
+    private final RootIdentity identity;
     private final StagingDirectory staging;
     private final SecureRandom random = new SecureRandom();
 
-    ObjectFiles(Path root) {
+    ObjectFiles(Path root, RootIdentity identity) {
         this.root = root;
+        this.identity = identity;
         this.staging = new StagingDirectory(root.resolve(".staging"));
     }
 
@@ -76,7 +78,19 @@ final class ObjectFiles {
 
     /** Writes the object if its token is {@code expectedToken}, or if it is absent and {@code expectedToken} is null. */
     WriteResult writeObject(String key, @Nullable String expectedToken, ByteBuffer bytes) throws IOException {
+        prepareRoot();
+        return storeFile(key, expectedToken, bytes);
+    }
+
+    private void prepareRoot() throws IOException {
         staging.prepareDirectory();
+        if (!identity.hasId()) {
+            storeFile(RootIdentity.ID_FILE_NAME, null, ByteBuffer.allocate(0));
+            identity.verifyRoot();
+        }
+    }
+
+    private WriteResult storeFile(String key, @Nullable String expectedToken, ByteBuffer bytes) throws IOException {
         byte[] token = new byte[TOKEN_BYTES];
         random.nextBytes(token);
         for (int attempt = 1; ; attempt++) {
@@ -144,7 +158,7 @@ final class ObjectFiles {
     }
 
     DeleteResult deleteObjects(List<String> keys) throws IOException {
-        staging.prepareDirectory();
+        prepareRoot();
         Map<String, String> failures = new TreeMap<>();
         Map<Path, Path> deletedPathByDirectory = new TreeMap<>();
         for (String key : keys) {

@@ -3,6 +3,7 @@ package io.varve.storage.filesystem;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -26,7 +27,7 @@ final class StagingDirectory {
         this.directory = directory;
     }
 
-    /** Creates the directory and deletes what killed processes left in it, on the first call only. */
+    /** Creates the directory. The first call also creates its ancestors, and deletes what killed processes left in it. */
     synchronized void prepareDirectory() throws IOException {
         if (!prepared) {
             Path existingAncestor = directory;
@@ -37,6 +38,12 @@ final class StagingDirectory {
             Directories.syncAncestors(directory, existingAncestor);
             deleteEntries(entry -> true);
             prepared = true;
+        } else if (!Files.isDirectory(directory)) {
+            try {
+                Files.createDirectory(directory);
+            } catch (FileAlreadyExistsException e) {
+                // Another process created it.
+            }
         }
     }
 

@@ -4,10 +4,8 @@ import io.varve.client.VarveClient;
 import io.varve.server.StoreReader;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
-import io.varve.storage.PartitionedObjectStore;
 import java.io.IOException;
 import java.net.URI;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,11 +31,6 @@ public abstract class ReadCommand extends Subcommand {
         try (ObjectStore store = ObjectStores.open(storeUri);
                 StoreReader reader = StoreReader.open(store, cluster.getTimeout());
                 VarveClient client = cluster.newClientBuilder().handler(reader).build()) {
-            try {
-                PartitionedObjectStore.checkNotPartition(store).join();
-            } catch (CompletionException e) {
-                throw e.getCause() instanceof RuntimeException cause ? cause : e;
-            }
             runRead(client);
         }
     }

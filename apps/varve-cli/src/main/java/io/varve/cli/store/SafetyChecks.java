@@ -45,12 +45,13 @@ final class SafetyChecks {
                 .join();
     }
 
-    static List<StoreFinding> checkConformance(ObjectStore store) {
+    static List<StoreFinding> checkConformance(ObjectStore wholeStore, TemporaryStore store) {
         List<CompletableFuture<StoreFinding>> findings = new ArrayList<>();
         findings.add(startCheck(
                 "a node's start-up probe",
                 Verdict.FAILED,
-                () -> StoreProbe.verifyConditions(store, "probe/", new Random()).join()));
+                () -> StoreProbe.verifyConditions(wholeStore, store.getPrefix() + "probe/", new Random())
+                        .join()));
         ConformanceKit.getChecks()
                 .forEach(check -> findings.add(startCheck(
                         check.getName(),

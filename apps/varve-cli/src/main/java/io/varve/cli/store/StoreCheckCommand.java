@@ -65,7 +65,7 @@ final class StoreCheckCommand extends Subcommand {
             getInvocation().printMessage("Working under the prefix " + temporary.getPrefix());
             runStage("permissions", () -> findings.addAll(SafetyChecks.checkPermissions(temporary)));
             boolean isAccessible = findFailure().isEmpty();
-            runStage("conditions", () -> findings.addAll(SafetyChecks.checkConformance(temporary)));
+            runStage("conditions", () -> findings.addAll(SafetyChecks.checkConformance(store, temporary)));
             if (isAccessible && store instanceof InspectableStore inspectable) {
                 findings.addAll(inspectable.inspectSettings().join());
             }

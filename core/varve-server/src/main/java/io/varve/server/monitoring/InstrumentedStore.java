@@ -11,6 +11,7 @@ import io.varve.engine.store.ZoneOpener;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
+import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Measures every request to a store, including hedges and retries. */
-final class InstrumentedStore implements ObjectStore, ZoneOpener {
+final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpener {
     private enum Operation {
         GET,
         PUT,
@@ -51,6 +52,7 @@ final class InstrumentedStore implements ObjectStore, ZoneOpener {
     /** A throttled request counts as a failure of {@code requestCounts}. */
     InstrumentedStore(
             ObjectStore store, PrometheusRegistry registry, EventCounts requestCounts, WriteStall writeStall) {
+        super(store);
         this.writeStall = writeStall;
         this.requestCounts = requestCounts;
         this.store = store;
@@ -77,6 +79,7 @@ final class InstrumentedStore implements ObjectStore, ZoneOpener {
     }
 
     private InstrumentedStore(ObjectStore store, String logPrefix, InstrumentedStore shared) {
+        super(store);
         this.store = store;
         this.logPrefix = logPrefix;
         writeStall = shared.writeStall;

@@ -1,0 +1,144 @@
+package io.varve.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.storage.memory.MemoryObjectStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionLayoutTest {
+    private final List<ObjectStore> servers = createServers(3);
+
+    private static List<ObjectStore> createServers(int count) {
+        return Stream.<ObjectStore>generate(MemoryObjectStore::new).limit(count).toList();
+    }
+
+    private static void createObjects(ObjectStore store, String prefix) {
+        for (int index = 0; index < 300; index++) {
+            assertThat(store.putIfAbsent(prefix + index, ByteBuffer.allocate(1)).join())
+                    .isInstanceOf(WriteResult.Applied.class);
+        }
+    }
+
+    private static void assertEveryOperationFails(ObjectStore... partitions) {
+        ObjectStore store = new PartitionedObjectStore(List.of(partitions));
+        for (CompletableFuture<?> result :
+                List.of(store.get("log/0", ByteRange.all()), store.list("", null), store.delete(List.of("log/0")))) {
+            assertThatThrownBy(result::join).hasCauseInstanceOf(StorageException.class);
+        }
+        assertThat(store.putIfAbsent("log/new", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    /** Release 0.3.0 wrote empty markers, and 0.2.0 none. */
+    private void downgradeMarkers(String release) {
+        for (ObjectStore server : release.equals("0.4.0") ? List.<ObjectStore>of() : servers) {
+            server.delete(List.of("partitioned")).join();
+            if (release.equals("0.3.0")) {
+                server.putIfAbsent("partitioned", ByteBuffer.allocate(0)).join();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+    void refusesAnEmptyServerAndThenOpensTheOriginalOnes(String release) {
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        downgradeMarkers(release);
+        ObjectStore empty = new MemoryObjectStore();
+
+        assertEveryOperationFails(servers.get(0), empty, servers.get(2));
+        assertEveryOperationFails(empty, servers.get(1), servers.get(2));
+        assertEveryOperationFails(servers.get(1), servers.get(0), servers.get(2));
+
+        assertThat(Listings.listKeys(empty)).isEmpty();
+        createObjects(new PartitionedObjectStore(servers), "shards/");
+        assertThat(Listings.listKeys(new PartitionedObjectStore(servers))).hasSize(600);
+    }
+
+    @Test
+    void refusesTheServerOfAnotherStore() {
+        List<ObjectStore> otherServers = createServers(3);
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        createObjects(new PartitionedObjectStore(otherServers), "log/");
+
+        assertEveryOperationFails(servers.get(0), otherServers.get(1), servers.get(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+    void opensBesideAStoreUnderItsPrefix(String release) {
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        downgradeMarkers(release);
+        createObjects(servers.get(0), "backups/daily/");
+        createObjects(servers.get(1), "probe/");
+
+        assertThat(new PartitionedObjectStore(servers)
+                        .get("log/0", ByteRange.all())
+                        .join())
+                .isPresent();
+    }
+
+    @Test
+    void failedReadOfTheMarkerProvesNothing() {
+        ObjectStore server = new DefectiveStore() {
+            @Override
+            public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+                return CompletableFuture.failedFuture(new StorageException("status 500", null));
+            }
+        };
+        assertThatThrownBy(PartitionedObjectStore.checkNotPartition(server)::join)
+                .hasMessageContaining("status 500");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void continuesTheMarkingOfAProcessThatDied(int writeCount) {
+        AtomicInteger remainingCount = new AtomicInteger(writeCount);
+        List<ObjectStore> connections = servers.stream()
+                .<ObjectStore>map(server -> new ForwardingObjectStore(server) {
+                    @Override
+                    public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+                        return remainingCount.getAndDecrement() > 0
+                                ? super.putIfAbsent(key, bytes)
+                                : new CompletableFuture<>();
+                    }
+
+                    @Override
+                    public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+                        return remainingCount.getAndDecrement() > 0
+                                ? super.compareAndSwap(key, token, bytes)
+                                : new CompletableFuture<>();
+                    }
+                })
+                .toList();
+        new PartitionedObjectStore(connections).markPartitions();
+
+        createObjects(new PartitionedObjectStore(servers), "other/");
+        assertEveryOperationFails(servers.get(0), servers.get(1), new MemoryObjectStore());
+    }
+
+    @Test
+    void probeReachesEveryPartition() {
+        for (int index = 0; index < 16; index++) {
+            List<ObjectStore> partitions = new ArrayList<>(createServers(15));
+            partitions.add(index, new BrokenStores.IgnoresToken());
+            ObjectStore store = new ForwardingObjectStore(new PartitionedObjectStore(partitions)) {};
+
+            assertThatThrownBy(StoreProbe.verifyConditions(store, "probe/", new Random(1))::join)
+                    .hasCauseInstanceOf(ConditionNotEnforcedException.class);
+            assertThat(partitions)
+                    .allSatisfy(partition ->
+                            assertThat(Listings.listKeys(partition)).isEmpty());
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.varve.storage.filesystem;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.storage.ByteRange;
+import io.varve.storage.Listings;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
+import io.varve.storage.WriteResult;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store's directory disappears under an open store, as in an unmount. */
+class AbsentVolumeTest {
+    private final Path root;
+    private final Path volume;
+
+    @AutoClose
+    private final ObjectStore store;
+
+    private final String token;
+
+    AbsentVolumeTest(@TempDir Path directory) {
+        root = directory.resolve("store");
+        volume = directory.resolve("volume");
+        store = new FilesystemObjectStore(root);
+        token = ((WriteResult.Applied) createObject(store, "log/0")).token();
+    }
+
+    private static WriteResult createObject(ObjectStore target, String key) {
+        return target.putIfAbsent(key, ByteBuffer.allocate(1)).join();
+    }
+
+    private void assertEveryOperationFails() {
+        for (CompletableFuture<?> result : List.of(
+                store.get("log/0", ByteRange.all()), store.list("log/", null), store.delete(List.of("log/0")))) {
+            assertThatThrownBy(result::join)
+                    .hasCauseInstanceOf(StorageException.class)
+                    .hasMessageContaining(root.toString());
+        }
+        assertThat(createObject(store, "log/1")).isInstanceOf(WriteResult.Unknown.class);
+        assertThat(store.compareAndSwap("log/0", token, ByteBuffer.allocate(2)).join())
+                .isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    @Test
+    void failsWhileTheDirectoryIsAbsentAndContinuesAfterwards() throws IOException {
+        Files.move(root, volume);
+        assertEveryOperationFails();
+
+        Files.move(volume, root);
+        assertThat(createObject(store, "log/1")).isInstanceOf(WriteResult.Applied.class);
+        assertThat(Listings.listKeys(store)).containsExactly("log/0", "log/1");
+    }
+
+    /** A new directory often gets the inode number of a deleted one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesAnotherStoreAtItsPathUnchanged(boolean hasSameInode) throws IOException {
+        if (hasSameInode) {
+            Files.createDirectory(volume);
+            for (String name : root.toFile().list()) {
+                Files.move(root.resolve(name), volume.resolve(name));
+            }
+        } else {
+            Files.move(root, volume);
+        }
+        try (ObjectStore other = new FilesystemObjectStore(root)) {
+            createObject(other, "log/0");
+            assertEveryOperationFails();
+            assertThat(Listings.listKeys(other)).containsExactly("log/0");
+        }
+    }
+
+    @Test
+    void refusesACopyAtItsPath() throws IOException {
+        Files.move(root, volume);
+        try (Stream<Path> paths = Files.walk(volume)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, root.resolve(volume.relativize(path)));
+            }
+        }
+        assertEveryOperationFails();
+    }
+
+    @Test
+    void failsAReaderThatNeverWrote() throws IOException {
+        try (ObjectStore reader = new FilesystemObjectStore(root)) {
+            assertThat(Listings.listKeys(reader)).containsExactly("log/0");
+            Files.move(root, volume);
+            Files.createDirectory(root);
+            assertThatThrownBy(reader.get("log/0", ByteRange.all())::join).hasCauseInstanceOf(StorageException.class);
+        }
+    }
+
+    @Test
+    void writesAfterTheStagingDirectoryWasDeleted() throws IOException {
+        Files.delete(root.resolve(".staging"));
+        assertThat(createObject(store, "log/1")).isInstanceOf(WriteResult.Applied.class);
+    }
+}
