@@ -28,7 +28,7 @@ record ArrowArray(Field field, int length, int nullCount, List<ByteBuffer> buffe
                 vector.getField(),
                 vector.getValueCount(),
                 vector.getNullCount(),
-                vector.getFieldBuffers().stream()
+                RecordBatches.listBuffers(vector).stream()
                         .map(buffer -> buffer.nioBuffer(0, (int) Math.min(buffer.capacity(), buffer.writerIndex()))
                                 .order(ByteOrder.LITTLE_ENDIAN))
                         .toList(),
@@ -107,7 +107,7 @@ record ArrowArray(Field field, int length, int nullCount, List<ByteBuffer> buffe
                 int size = copies.isEmpty() && nullCount == 0 ? 0 : buffer.limit();
                 ArrowBuf copy = vector.getAllocator().buffer(size);
                 copies.add(copy);
-                copy.writeBytes(buffer.array(), buffer.arrayOffset(), size);
+                copy.setBytes(0, buffer.array(), buffer.arrayOffset(), size);
             }
             vector.loadFieldBuffers(new ArrowFieldNode(length, nullCount), copies);
         } finally {

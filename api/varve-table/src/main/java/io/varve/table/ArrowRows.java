@@ -145,6 +145,14 @@ public final class ArrowRows {
         if (source.hasElements() && target.hasElements()) {
             return isConvertible(source.getChildType(0), target.getChildType(0), isAlsoAllowed);
         }
+        // A union's tag is the position of its member.
+        if (target.getKind() == ColumnType.Kind.UNION
+                && IntStream.range(0, source.getChildren().size())
+                        .anyMatch(index -> target.findChildIndex(
+                                        source.getChildren().get(index).name())
+                                != index)) {
+            return false;
+        }
         return source.isNested()
                 && source.getArrowType().equals(target.getArrowType())
                 && source.getChildren().stream()
@@ -164,6 +172,7 @@ public final class ArrowRows {
                 writer.accept(rows.getVector(index), index);
             }
             rows.setRowCount(rowCount);
+            RecordBatches.allocateOffsets(rows.getFieldVectors());
             return rows;
         } catch (RuntimeException e) {
             rows.close();

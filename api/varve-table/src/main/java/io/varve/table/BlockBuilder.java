@@ -84,6 +84,14 @@ final class BlockBuilder implements AutoCloseable {
         return EncodedBlock.encodeRows(schema, rows);
     }
 
+    /** Returns the rows as an Arrow stream for other programs. */
+    byte[] encodePage() {
+        copyDeferredRanges();
+        rows.setRowCount(rowCount);
+        RecordBatches.allocateOffsets(rows.getFieldVectors());
+        return encodeBlock().content;
+    }
+
     @Override
     public void close() {
         releaseRanges();

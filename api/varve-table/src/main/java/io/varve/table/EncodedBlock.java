@@ -11,7 +11,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.ipc.message.ArrowBuffer;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.IpcOption;
@@ -34,7 +33,7 @@ final class EncodedBlock {
     }
 
     static EncodedBlock encodeRows(BlockSchema schema, VectorSchemaRoot rows) {
-        try (ArrowRecordBatch batch = new VectorUnloader(rows).getRecordBatch()) {
+        try (ArrowRecordBatch batch = RecordBatches.unloadRows(rows)) {
             ByteBuffer message = MessageSerializer.serializeMetadata(batch, IpcOption.DEFAULT);
             int messageSize = (message.remaining() + 7) & -8;
             int bodyOffset = schema.message().size() + MESSAGE_PREFIX_BYTES + messageSize;

@@ -139,7 +139,7 @@ public final class RowCodec {
     }
 
     private static RowPage buildPage(BlockBuilder page) {
-        byte[] content = page.encodeBlock().content;
+        byte[] content = page.encodePage();
         WorkMeter.reserveBytes(2L * content.length);
         byte[] frame = BlockCodec.compressContent(content);
         return RowPage.newBuilder()

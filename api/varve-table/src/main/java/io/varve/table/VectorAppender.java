@@ -24,6 +24,7 @@ import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.LargeListVector;
 import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.ListViewVector;
+import org.apache.arrow.vector.complex.MapVector;
 import org.apache.arrow.vector.complex.RunEndEncodedVector;
 import org.apache.arrow.vector.complex.StructVector;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
@@ -39,6 +40,7 @@ final class VectorAppender {
     private final ColumnType type;
     private final DictionaryProvider dictionaries;
     private final boolean hasNulls;
+    private final boolean isMapEntry;
     private final RunCopier copier;
 
     /** Copies {@code count} non-null values from the index {@code start} of the source to {@code offset} of the target. */
@@ -51,6 +53,16 @@ final class VectorAppender {
     }
 
     VectorAppender(FieldVector source, FieldVector target, ColumnType type, DictionaryProvider dictionaries) {
+        this(source, target, type, dictionaries, /* isMapEntry= */ false);
+    }
+
+    private VectorAppender(
+            FieldVector source,
+            FieldVector target,
+            ColumnType type,
+            DictionaryProvider dictionaries,
+            boolean isMapEntry) {
+        this.isMapEntry = isMapEntry;
         this.source = source instanceof ExtensionTypeVector<?> extension ? extension.getUnderlyingVector() : source;
         this.target = target;
         this.type = type;
@@ -140,11 +152,11 @@ final class VectorAppender {
         };
     }
 
-    /** Fields match by name, except that the key and the value of a map, whose entries are not nullable, may have any. */
+    /** Fields match by name. Those of a source map's entries are its key and its value, whatever their names. */
     private RunCopier createStructCopier() {
         List<VectorAppender> fields = new ArrayList<>();
         for (FieldVector field : source.getChildrenFromFields()) {
-            int index = target.getField().isNullable() ? type.findChildIndex(field.getName()) : fields.size();
+            int index = type.findChildIndex(isMapEntry ? List.of("key", "value").get(fields.size()) : field.getName());
             fields.add(new VectorAppender(
                     field, target.getChildrenFromFields().get(index), type.getChildType(index), dictionaries));
         }
@@ -160,7 +172,8 @@ final class VectorAppender {
                 source.getChildrenFromFields().get(0),
                 target.getChildrenFromFields().get(0),
                 type.getChildType(0),
-                dictionaries);
+                dictionaries,
+                source instanceof MapVector);
         return copyEach((from, to) -> {
             int start = getElementOffset(source, from);
             int count = source instanceof ListViewVector view
