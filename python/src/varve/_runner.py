@@ -2,8 +2,7 @@
 
 import abc
 import asyncio
-import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from typing import TypeVar
 
@@ -98,9 +97,3 @@ def complete_coroutine(coroutine: Awaitable[_T]) -> _T:
         result: _T = completion.value
         return result
     raise AssertionError(f"{coroutine} suspended; expected it to await only a BlockingRunner")
-
-
-def iterate_blocking(iterator: AsyncIterator[_T]) -> Iterator[_T]:
-    with contextlib.suppress(StopAsyncIteration):
-        while True:
-            yield complete_coroutine(anext(iterator))

@@ -2,13 +2,14 @@
 
 import functools
 from collections import deque
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from concurrent.futures import Future
 
 import pyarrow as pa
 
 from varve._arrow import decompress_batch
-from varve._runner import BlockingRunner, Runner, complete_coroutine, iterate_blocking
+from varve._iterators import AsyncResultIterator, ResultIterator
+from varve._runner import BlockingRunner, Runner, complete_coroutine
 from varve.errors import InvalidRequestError
 from varve.v1.failure_pb2 import INVALID_ARGUMENT, Failure
 from varve.v1.read_pb2 import BlockDescriptor, ListBlocks
@@ -54,7 +55,7 @@ class TableReader:
             self._schema = decompress_batch(response.row_page.compressed_rows).schema
         return self._schema if columns is None else pa.schema(map(self._schema.field, columns))
 
-    async def list_blocks(self) -> AsyncIterator[BlockDescriptor]:
+    async def list_blocks(self) -> AsyncGenerator[BlockDescriptor, None]:
         request = Request(database=self._database, list_blocks=ListBlocks(version=self._version, table=self._table))
         while True:
             page = (await self._runner.send_read(request)).block_page
@@ -67,9 +68,12 @@ class TableReader:
     def open_blocking_reader(self, columns: Sequence[str] | None) -> pa.RecordBatchReader:
         assert isinstance(self._runner, BlockingRunner)
         schema = complete_coroutine(self.get_schema(columns))
-        return pa.RecordBatchReader.from_batches(schema, iterate_blocking(self.scan_columns(columns)))
+        return pa.RecordBatchReader.from_batches(schema, ResultIterator(self.scan_columns(columns)))
 
-    async def scan_columns(self, columns: Sequence[str] | None) -> AsyncIterator[pa.RecordBatch]:
+    def scan_columns(self, columns: Sequence[str] | None) -> AsyncResultIterator[pa.RecordBatch]:
+        return AsyncResultIterator(self._generate_batches(columns))
+
+    async def _generate_batches(self, columns: Sequence[str] | None) -> AsyncGenerator[pa.RecordBatch, None]:
         schema = await self.get_schema(columns)
         reads: deque[tuple[int, Future[list[pa.RecordBatch]]]] = deque()
         async for block in self.list_blocks():

@@ -10,7 +10,8 @@ import pyarrow as pa
 
 from varve import aio
 from varve._connection import FilePath
-from varve._runner import BlockingRunner, complete_coroutine, iterate_blocking
+from varve._iterators import ResultIterator
+from varve._runner import BlockingRunner, complete_coroutine
 from varve.aio.client import create_session
 from varve.aio.commit import CommitChanges
 from varve.results import BlockInfo, CommitResult
@@ -54,7 +55,7 @@ class Snapshot(_Wrapper[aio.Snapshot]):
         return self._delegate._open_table(table).open_blocking_reader(columns)
 
     def list_blocks(self, table: str) -> Iterator[BlockInfo]:
-        return iterate_blocking(self._delegate.list_blocks(table))
+        return ResultIterator(self._delegate.list_blocks(table))
 
 
 class Table(_Wrapper[aio.Table]):

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 import pyarrow as pa
 import xxhash
 
+from varve._iterators import AsyncResultIterator
 from varve._runner import BlockingRunner, Runner
 from varve._scan import TableReader, is_typed_table
 from varve.errors import RejectedError
@@ -70,9 +71,11 @@ class Snapshot:
                 return offsets
             request.list_offsets.after_name = page.offsets[-1].name
 
-    async def list_blocks(self, table: str) -> AsyncIterator[BlockInfo]:
-        async for block in self._open_table(table).list_blocks():
-            yield BlockInfo(block.id, block.added_version, block.uncompressed_size, block.stored_size, block.metadata)
+    def list_blocks(self, table: str) -> AsyncResultIterator[BlockInfo]:
+        return AsyncResultIterator(
+            BlockInfo(block.id, block.added_version, block.uncompressed_size, block.stored_size, block.metadata)
+            async for block in self._open_table(table).list_blocks()
+        )
 
     async def get_table_metadata(self, table: str) -> bytes:
         return await self._open_table(table).get_metadata()
