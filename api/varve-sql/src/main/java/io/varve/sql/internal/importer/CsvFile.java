@@ -19,7 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A CSV file with a header. Opening it parses every record, in parallel, and DuckDB reads the resulting {@link CsvCopy}. */
@@ -73,6 +73,7 @@ final class CsvFile implements SourceFile {
                     null,
                     "TRY_CAST(c" + index + " AS JSON)",
                     hasDecimalComma,
+                    true,
                     hasAmbiguousNumbers(index) ? ValueKind.NUMERIC : 0,
                     0));
         }
@@ -108,17 +109,15 @@ final class CsvFile implements SourceFile {
     public SourceColumn readAsNumbers(SourceColumn column) throws IOException {
         if (options.getDecimalSeparator() != null) {
             String value = NumberSeparators.formatUngrouped(column.value(), options.getDecimalSeparator());
-            return new SourceColumn(column.name(), value, null, column.json(), column.hasDecimalComma(), 0, 0);
+            return new SourceColumn(column.name(), value, null, column.json(), column.hasDecimalComma(), true, 0, 0);
         }
         int index = columns.indexOf(column);
         if (!hasAmbiguousNumbers(index)) {
             return column;
         }
-        // An export quotes no number, and its text like "3,5" does not outweigh a declared type.
         Optional<Occurrence> ambiguous = findValue(
                 index,
-                (value, isQuoted) -> (isQuoted || !header.isExportHeader())
-                        && NumberSeparators.classifyText(value.toCharArray(), 0, value.length()) == AMBIGUOUS_POINT);
+                value -> NumberSeparators.classifyText(value.toCharArray(), 0, value.length()) == AMBIGUOUS_POINT);
         if (ambiguous.isPresent()) {
             Occurrence first = ambiguous.get();
             throw new TableException(
@@ -130,7 +129,7 @@ final class CsvFile implements SourceFile {
 
     @Override
     public OptionalLong findLine(int columnIndex, String value) throws IOException {
-        return findValue(columnIndex, (text, isQuoted) -> text.equals(value)).stream()
+        return findValue(columnIndex, value::equals).stream()
                 .mapToLong(Occurrence::line)
                 .findFirst();
     }
@@ -207,14 +206,14 @@ final class CsvFile implements SourceFile {
                 : text.substring(FormulaEscape.getEscapeLength(text.toCharArray(), 0, text.length()));
     }
 
-    private Optional<Occurrence> findValue(int columnIndex, BiPredicate<String, Boolean> condition) throws IOException {
+    private Optional<Occurrence> findValue(int columnIndex, Predicate<String> condition) throws IOException {
         List<Occurrence> found = new ArrayList<>();
         file.readRecords(header.line() - 1, header.delimiter(), new CsvRange.RecordHandler() {
             @Override
             protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
                 if (index == columnIndex && getLine() > header.line()) {
                     String value = removeEscape(new String(buffer, offset, length));
-                    if (condition.test(value, isQuoted)) {
+                    if (condition.test(value)) {
                         found.add(new Occurrence(getLine(), value));
                     }
                 }

@@ -178,6 +178,7 @@ final class JsonFile implements SourceFile {
                 null,
                 "coalesce(to_json(%s), %s::JSON)".formatted(key.stringField, key.jsonField),
                 false,
+                false,
                 isString ? ~ValueKind.TEMPORAL : 0,
                 isUniform ? 0 : ValueKind.JSON);
     }

@@ -3,6 +3,7 @@ package io.varve.sql.internal.importer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
@@ -63,15 +64,15 @@ final class SchemaInference {
         List<String> undeclared =
                 names.stream().filter(name -> !declaredTypes.containsKey(name)).toList();
         for (InputFile file : files) {
-            addProfiles(file, undeclared, readsAllRows ? "" : "LIMIT " + SAMPLE_ROW_COUNT, profiles);
-        }
-        if (!readsAllRows) {
-            List<String> unsampled = undeclared.stream()
-                    .filter(name -> !requireNonNull(profiles.get(name)).hasValues())
-                    .toList();
-            for (InputFile file : files) {
-                addProfiles(file, unsampled, "", profiles);
+            Map<String, ColumnProfile> fileProfiles = new TreeMap<>(Column.NAME_ORDER);
+            addProfiles(file, undeclared, readsAllRows ? "" : "LIMIT " + SAMPLE_ROW_COUNT, fileProfiles);
+            if (!readsAllRows) {
+                // Each file has its own rules for its values, so those of another file cannot stand in for them.
+                List<String> unsampled = List.copyOf(Maps.filterValues(fileProfiles, profile -> !profile.hasValues())
+                        .keySet());
+                addProfiles(file, unsampled, "", fileProfiles);
             }
+            fileProfiles.forEach((name, profile) -> profiles.merge(name, profile, ColumnProfile::merge));
         }
         return new TableSchema(names.stream()
                 .map(name -> new Column(
@@ -92,7 +93,7 @@ final class SchemaInference {
         }
         // All values go through one classifier, because planning one for each column costs more than a small file does.
         SourceColumn cell =
-                new SourceColumn("cell", "cell", null, "NULL", columns.get(0).hasDecimalComma(), 0, 0);
+                new SourceColumn("cell", "cell", null, "NULL", columns.get(0).hasDecimalComma(), false, 0, 0);
         String query =
                 "SELECT column_index, %s FROM (SELECT column_index, %s FROM (SELECT unnest(range(%s)) AS column_index, unnest(%s) AS cell FROM (FROM %s %s))) GROUP BY 1"
                         .formatted(

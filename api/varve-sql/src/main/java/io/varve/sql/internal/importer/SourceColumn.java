@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type the type of {@code value}, or null if the file declares none and {@code value} is text
  * @param json the value as JSON
+ * @param isEmptyNull whether the empty string is null in a column that cannot hold it, as in CSV
  * @param excludedKinds the bits of {@link ValueKind} that type inference must treat as plain text
  * @param requiredKinds the bits of {@link ValueKind} that the column is known to have
  */
@@ -18,13 +19,22 @@ record SourceColumn(
         @Nullable ColumnType type,
         String json,
         boolean hasDecimalComma,
+        boolean isEmptyNull,
         int excludedKinds,
         int requiredKinds) {
     static SourceColumn ofTyped(String name, ValueSql value) {
         return value.type().equals(ColumnType.VARCHAR)
                 ? new SourceColumn(
-                        name, value.sql(), value.type(), "TRY_CAST(" + value.sql() + " AS JSON)", false, ~0, 0)
-                : new SourceColumn(name, value.sql(), value.type(), value.formatJson(), false, 0, 0);
+                        name, value.sql(), value.type(), "TRY_CAST(" + value.sql() + " AS JSON)", false, false, ~0, 0)
+                : new SourceColumn(
+                        name,
+                        value.sql(),
+                        value.type(),
+                        value.formatJson(),
+                        false,
+                        false,
+                        value.type().equals(ColumnType.BLOB) ? ~0 : 0,
+                        0);
     }
 
     String formatText() {

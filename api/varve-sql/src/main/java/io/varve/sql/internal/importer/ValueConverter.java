@@ -29,11 +29,21 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
         if (target.equals(type)) {
             return new ValueSql(source.value(), target).formatForArrow();
         }
+        if (type != null
+                && type.containsType(ColumnType.BLOB::equals)
+                && !target.containsType(ColumnType.BLOB::equals)) {
+            return formatDecoded(new ValueSql(source.value(), type), target);
+        }
         if (target.equals(ColumnType.VARCHAR)) {
             return source.formatText();
         }
-        String isPresent =
-                source.formatText() + ((source.excludedKinds() & ValueKind.BLANK) == 0 ? " <> ''" : " IS NOT NULL");
+        if (type != null && target.equals(ColumnType.BLOB)) {
+            // Only a format without a binary type spells bytes as escapes, and no other value is the bytes of its text.
+            return type.equals(ColumnType.VARCHAR) || type.equals(ColumnType.JSON)
+                    ? "encode(" + source.formatText() + ")"
+                    : formatRefusal(new ValueSql(source.value(), type), target);
+        }
+        String isPresent = source.formatText() + (source.isEmptyNull() ? " <> ''" : " IS NOT NULL");
         if (target.isNested()) {
             boolean isJson = ColumnType.JSON.equals(type) || (source.requiredKinds() & ValueKind.JSON) != 0;
             return type != null && type.isNested()
@@ -42,12 +52,38 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
                             .formatted(isPresent, isJson ? markAsJson(source.formatText()) : source.formatText());
         }
         String converted = target.equals(ColumnType.NULL) ? "NULL" : formatScalar(source, target);
-        return "coalesce(%s, CASE WHEN %s THEN error(%s || hex(%s)) END)"
+        return "coalesce(%s, CASE WHEN %s THEN %s END)"
                 .formatted(
                         new ValueSql("(" + converted + ")", target).formatForArrow(),
                         isPresent,
-                        failurePrefix,
-                        source.formatText());
+                        formatFailure(source.formatText()));
+    }
+
+    /** Reads the bytes within {@code value} as UTF-8 text, which some writers of Parquet do not mark as such. */
+    private String formatDecoded(ValueSql value, ColumnType target) {
+        if (value.type().containsType(part -> part.getKind() == Kind.UNION)) {
+            return formatRefusal(value, target);
+        }
+        ValueSql decoded = new ValueSql(
+                value.replaceParts(ColumnType.BLOB::equals, part -> "TRY(decode(" + part.sql() + "))"),
+                value.type().mapTypes(part -> part.equals(ColumnType.BLOB) ? ColumnType.VARCHAR : part));
+        return "CASE WHEN %s THEN %s ELSE %s END"
+                .formatted(
+                        value.formatAnyPart(
+                                ColumnType.BLOB,
+                                part -> "(%1$s IS NOT NULL AND TRY(decode(%1$s)) IS NULL)".formatted(part.sql())),
+                        formatFailure(value.formatText()),
+                        formatPart(decoded, target));
+    }
+
+    /** Returns an expression that fails unless {@code value} is null. */
+    private String formatRefusal(ValueSql value, ColumnType target) {
+        return "CASE WHEN %s IS NOT NULL THEN %s ELSE %s END"
+                .formatted(value.sql(), formatFailure(value.formatText()), formatNull(target));
+    }
+
+    private String formatFailure(String text) {
+        return "error(%s || hex(%s))".formatted(failurePrefix, text);
     }
 
     private String formatNested(ValueSql value, ColumnType target) {
@@ -63,7 +99,10 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
         boolean hasMatchingFields =
                 target.getKind() == Kind.UNION ? targetNames.equals(names) : targetNames.containsAll(names);
         if (type.hasElements() || target.hasElements() || !hasMatchingFields) {
-            return markAsJson(value.formatJson());
+            // JSON text does not tell bytes from the text of their escapes.
+            return target.containsType(ColumnType.BLOB::equals)
+                    ? formatRefusal(value, target)
+                    : markAsJson(value.formatJson());
         }
         return value.formatStruct(target.getChildren(), index -> {
             int sourceIndex = names.indexOf(targetNames.get(index));

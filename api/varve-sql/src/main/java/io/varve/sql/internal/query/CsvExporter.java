@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
  * splits at several, also needs quotes around semicolons, tabs and vertical bars.
  */
 final class CsvExporter {
-    private static final String AMBIGUOUS_ROW_ERROR = "varve_ambiguous_row";
+    private static final String NULL_ROW_ERROR = "varve_null_row";
+    private static final String DECIMAL_COMMA_ERROR = "varve_decimal_comma";
     private static final String DECIMAL_COMMA_FIELD = "\"'?[ -]*[\\d.]+,\\d+ *\"";
     private static final String NEEDS_QUOTES = "[,;|\"\\t\\r\\n]|^$";
     private static final Pattern NAME_NEEDS_QUOTES =
@@ -34,38 +35,52 @@ final class CsvExporter {
      */
     static void exportRows(
             SqlSession session, String relation, List<Column> columns, Path file, boolean keepsExactText) {
-        String line = IntStream.range(0, columns.size())
-                .mapToObj(index -> formatField("#" + (index + 1), columns.get(index), keepsExactText))
-                .collect(Collectors.joining(", ',', ", "concat(", ")"));
-        String lines = "(SELECT %s AS line FROM %s)".formatted(line, relation);
-        // A quoted header marks lines of only commas as rows of nulls, and "3,5" as text. The export starts again
-        // at the first such row.
-        if (columns.stream().map(Column::name).noneMatch(NAME_NEEDS_QUOTES.asPredicate())) {
-            String query =
-                    "SELECT if(strlen(line) < %s OR (contains(line, '\"') AND regexp_matches(line, %s)), error('%s'), line) FROM %s"
-                            .formatted(
-                                    columns.size(),
-                                    SqlText.quoteString(DECIMAL_COMMA_FIELD),
-                                    AMBIGUOUS_ROW_ERROR,
-                                    lines);
+        boolean quotesHeader = columns.stream().map(Column::name).anyMatch(NAME_NEEDS_QUOTES.asPredicate());
+        boolean padsNumbers = false;
+        // The export starts again at the first row that an import would misread or refuse in the current form.
+        while (true) {
             try {
-                writeLines(session, formatHeader(session, columns, false, keepsExactText), query, file);
+                writeLines(
+                        session,
+                        formatHeader(session, columns, quotesHeader, keepsExactText),
+                        formatLines(relation, columns, quotesHeader, padsNumbers, keepsExactText),
+                        file);
                 return;
             } catch (TableException e) {
-                if (!String.valueOf(e.getMessage()).contains(AMBIGUOUS_ROW_ERROR)) {
+                String message = String.valueOf(e.getMessage());
+                if (!padsNumbers && message.contains(DECIMAL_COMMA_ERROR)) {
+                    padsNumbers = true;
+                } else if (quotesHeader || !message.contains(NULL_ROW_ERROR)) {
                     throw e;
                 }
+                quotesHeader = true;
             }
         }
-        // A reader would take such a header for the declaration of the delimiter, unless one precedes it.
-        String declaration = columns.size() == 1 && columns.get(0).name().matches("(?s)sep=.") ? "sep=,\n" : "";
-        writeLines(session, declaration + formatHeader(session, columns, true, keepsExactText), "FROM " + lines, file);
     }
 
-    private static String formatField(String value, Column column, boolean keepsExactText) {
+    /** A quoted header marks lines of only commas as rows of nulls. Beside text such as "3,5", the number 1.200 is ambiguous. */
+    private static String formatLines(
+            String relation, List<Column> columns, boolean quotesHeader, boolean padsNumbers, boolean keepsExactText) {
+        String line = IntStream.range(0, columns.size())
+                .mapToObj(index -> formatField("#" + (index + 1), columns.get(index), padsNumbers, keepsExactText))
+                .collect(Collectors.joining(", ',', ", "concat(", ")"));
+        return "SELECT CASE WHEN %s THEN error('%s') WHEN %s THEN error('%s') ELSE line END FROM (SELECT %s AS line FROM %s)"
+                .formatted(
+                        padsNumbers
+                                ? "false"
+                                : "contains(line, '\"') AND regexp_matches(line, "
+                                        + SqlText.quoteString(DECIMAL_COMMA_FIELD) + ")",
+                        DECIMAL_COMMA_ERROR,
+                        quotesHeader ? "false" : "strlen(line) < " + columns.size(),
+                        NULL_ROW_ERROR,
+                        line,
+                        relation);
+    }
+
+    private static String formatField(String value, Column column, boolean padsNumbers, boolean keepsExactText) {
         String text = new ValueSql(value, column.type()).formatText();
         if (PLAIN_TYPE.matcher(column.type().name()).matches()) {
-            return text;
+            return padsNumbers ? "regexp_replace(" + text + ", '^(-?\\d+[.]\\d{3})$', '\\10')" : text;
         }
         String escaped = keepsExactText ? text : FormulaEscape.formatEscape(text);
         return "if(regexp_matches(%s, '%s'), %s, %s)".formatted(text, NEEDS_QUOTES, formatQuoted(escaped), escaped);
@@ -82,10 +97,13 @@ final class CsvExporter {
                 .map(name -> keepsExactText ? name : FormulaEscape.formatEscape(name))
                 .map(name -> isQuoted ? formatQuoted(name) : name)
                 .collect(Collectors.joining(", ", "SELECT concat_ws(',', ", ")"));
-        return session.query(query, result -> {
-            checkState(result.next(), "The query of the header returned no row");
-            return result.getString(1);
-        });
+        // A reader would take such a header for the declaration of the delimiter, unless one precedes it.
+        String declaration = columns.size() == 1 && columns.get(0).name().matches("(?s)sep=.") ? "sep=,\n" : "";
+        return declaration
+                + session.query(query, result -> {
+                    checkState(result.next(), "The query of the header returned no row");
+                    return result.getString(1);
+                });
     }
 
     private static void writeLines(SqlSession session, String header, String query, Path file) {

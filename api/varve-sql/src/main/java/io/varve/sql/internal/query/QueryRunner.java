@@ -59,8 +59,10 @@ public final class QueryRunner {
         session.query(
                 "SELECT %s FROM query(%s) AS result(%s)".formatted(selectList, SqlText.quoteString(sql), aliases),
                 result -> {
+                    // A second iterator would take a result that has failed for one that has ended.
+                    Iterator<List<@Nullable Object>> rows = iterateRows(result, columns);
                     consumer.acceptResult(
-                            columns.stream().map(ResultColumn::name).toList(), () -> iterateRows(result, columns));
+                            columns.stream().map(ResultColumn::name).toList(), () -> rows);
                     return true;
                 });
     }
