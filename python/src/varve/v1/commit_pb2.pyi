@@ -12,10 +12,12 @@ class CreateDatabase(_message.Message):
     def __init__(self) -> None: ...
 
 class DropDatabase(_message.Message):
-    __slots__ = ("force",)
+    __slots__ = ("force", "max_horizon")
     FORCE_FIELD_NUMBER: _ClassVar[int]
+    MAX_HORIZON_FIELD_NUMBER: _ClassVar[int]
     force: bool
-    def __init__(self, force: bool = ...) -> None: ...
+    max_horizon: int
+    def __init__(self, force: bool = ..., max_horizon: _Optional[int] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("changes", "expected_version", "tables_unchanged", "message", "offsets", "transaction", "batch_count")
@@ -154,9 +156,11 @@ class GetLogPosition(_message.Message):
     def __init__(self, for_upload: bool = ...) -> None: ...
 
 class LogStatus(_message.Message):
-    __slots__ = ("log_position", "upload_generation")
+    __slots__ = ("log_position", "upload_generation", "shard_time_us")
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
     log_position: int
     upload_generation: int
-    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ...) -> None: ...
+    shard_time_us: int
+    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ...) -> None: ...

@@ -64,14 +64,16 @@ class Watch(_message.Message):
     def __init__(self, after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class ExpireVersions(_message.Message):
-    __slots__ = ("before_version", "kept_version_count", "min_age_ms")
+    __slots__ = ("before_version", "kept_version_count", "min_age_ms", "max_horizon")
     BEFORE_VERSION_FIELD_NUMBER: _ClassVar[int]
     KEPT_VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
     MIN_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    MAX_HORIZON_FIELD_NUMBER: _ClassVar[int]
     before_version: int
     kept_version_count: int
     min_age_ms: int
-    def __init__(self, before_version: _Optional[int] = ..., kept_version_count: _Optional[int] = ..., min_age_ms: _Optional[int] = ...) -> None: ...
+    max_horizon: int
+    def __init__(self, before_version: _Optional[int] = ..., kept_version_count: _Optional[int] = ..., min_age_ms: _Optional[int] = ..., max_horizon: _Optional[int] = ...) -> None: ...
 
 class EstimateRelease(_message.Message):
     __slots__ = ("before_version", "drop", "continuation", "expiry")
