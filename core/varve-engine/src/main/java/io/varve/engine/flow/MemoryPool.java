@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 
 /**
- * Bounds the memory that a node holds for its tenants. Each stage has a guaranteed eighth, and the stages share the rest.
+ * Bounds the memory that a node holds for its tenants. The first four stages have a guaranteed eighth each, and all share
+ * the rest. The other stages can always use a sixteenth, and their work waits in a {@link MemoryQueue}.
  * An owner may hold no more than stays free, so any number of floods leave room for the others. Thread-safe.
  */
 @SuppressWarnings("EnumOrdinal") // One array keeps all counters in one cache line.
@@ -23,8 +24,14 @@ public final class MemoryPool {
         PRIORITY_REQUESTS,
         /** Responses that clients have not read. */
         RESPONSES,
-        /** Index entries that await a checkpoint. */
-        MEMORY_TABLES
+        /** A leader's index entries and log sections that await a checkpoint, and the files that it encodes from them. */
+        MEMORY_TABLES,
+        /** The log after the checkpoint of shards that the node does not lead. */
+        REPLICAS,
+        /** The index pages that decisions and queries keep while they load further ones. */
+        INDEX_READS,
+        /** The running steps of merges, purges and repacking. */
+        MAINTENANCE
     }
 
     /** Sheds a request for which a reservation failed. */
@@ -32,9 +39,10 @@ public final class MemoryPool {
             "The caller's requests in progress hold their whole share of the node's memory");
 
     private static final int STAGE_COUNT = Stage.values().length;
+    private static final int GUARANTEED_STAGE_COUNT = Stage.REPLICAS.ordinal();
 
     /** An owner of at most this much may also use the last free bytes. */
-    private static final long SMALL_OWNER_BYTES = 1 << 20;
+    public static final long SMALL_OWNER_BYTES = 1 << 20;
 
     private final long capacityBytes;
     private final long guaranteedBytes;
@@ -47,10 +55,17 @@ public final class MemoryPool {
             .limit(STAGE_COUNT)
             .toList();
 
+    private final List<MemoryQueue> queues =
+            Stream.of(Stage.values()).map(stage -> new MemoryQueue(this, stage)).toList();
+
     public MemoryPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-        guaranteedBytes = capacityBytes / STAGE_COUNT / 2;
+        guaranteedBytes = capacityBytes / GUARANTEED_STAGE_COUNT / 2;
         headroomBytes = guaranteedBytes / 2;
+    }
+
+    public MemoryQueue getQueue(Stage stage) {
+        return queues.get(stage.ordinal());
     }
 
     /** Returns an empty reservation. {@code owner} is usually a database name. */
@@ -72,6 +87,14 @@ public final class MemoryPool {
         return true;
     }
 
+    /** Reserves {@code byteCount} if it fits, or whatever its size if the stage is at most a quarter full. */
+    public synchronized boolean tryAddOversizedBytes(Stage stage, long byteCount) {
+        long freeBytes = getFreeBytes(stage);
+        boolean isReserved = byteCount <= freeBytes || getUsedBytes(stage) <= freeBytes / 3;
+        addBytes(stage, isReserved ? byteCount : 0);
+        return isReserved;
+    }
+
     /** Charges memory that is already in use, or releases memory if {@code byteCount} is negative. */
     public void addBytes(Stage stage, long byteCount) {
         if (byteCount != 0) {
@@ -87,9 +110,13 @@ public final class MemoryPool {
     public long getFreeBytes(Stage stage) {
         long limitBytes = capacityBytes;
         for (int index = 0; index < STAGE_COUNT; index++) {
-            limitBytes -= index == stage.ordinal() ? 0 : Math.max(guaranteedBytes, usedBytes.get(index));
+            limitBytes -= index == stage.ordinal() ? 0 : Math.max(getGuaranteedBytes(index), usedBytes.get(index));
         }
-        return Math.max(guaranteedBytes, limitBytes) - getUsedBytes(stage);
+        return Math.max(Math.max(headroomBytes, getGuaranteedBytes(stage.ordinal())), limitBytes) - getUsedBytes(stage);
+    }
+
+    private long getGuaranteedBytes(int stageIndex) {
+        return stageIndex < GUARANTEED_STAGE_COUNT ? guaranteedBytes : 0;
     }
 
     /** The memory of one request in one stage. One thread at a time uses it. */

@@ -62,6 +62,11 @@ public abstract class QueuedWork implements Executor {
         queue.addTurn(this, turn);
     }
 
+    /** Runs {@code cleanup} when the work ends, which may be in place of a turn. Only work that reads an index supports it. */
+    public void addCleanup(Runnable cleanup) {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " reads no index");
+    }
+
     /** Returns whether the calling code runs in a turn of this work. */
     public final boolean isRunning() {
         return isRunning;

@@ -1,5 +1,6 @@
 package io.varve.engine.index;
 
+import io.varve.engine.flow.RequestMemory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,7 +25,7 @@ final class Arena {
         long address = ((long) (chunks.size() - 1) << Integer.SIZE) | position;
         System.arraycopy(source, offset, currentChunk, position, length);
         position += length;
-        size += length;
+        size += RequestMemory.estimateArrayBytes(length);
         return address;
     }
 

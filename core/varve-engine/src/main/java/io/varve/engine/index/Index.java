@@ -1,16 +1,22 @@
 package io.varve.engine.index;
 
 import com.google.protobuf.ByteString;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.store.StoreClient;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state: memory tables over immutable sorted files. Confined to the event loop of its store client. */
 public final class Index {
+    /** The input pages, the output pages and the file. */
+    private static final int REWRITE_COPY_COUNT = 3;
+
     final StoreClient store;
     final IndexCache cache;
+    final MemoryPool memoryPool;
     final String shardPrefix;
     final ExtentLoader loader;
     final RunSet runs;
@@ -21,6 +27,13 @@ public final class Index {
 
     /** Opens the state that {@code manifest} describes, without reading from the store. */
     public Index(StoreClient store, IndexCache cache, String shardPrefix, IndexManifest manifest) {
+        this(store, cache, new MemoryPool(Long.MAX_VALUE), shardPrefix, manifest);
+    }
+
+    /** Also charges reads and merges to {@code memoryPool}. */
+    public Index(
+            StoreClient store, IndexCache cache, MemoryPool memoryPool, String shardPrefix, IndexManifest manifest) {
+        this.memoryPool = memoryPool;
         this.store = store;
         this.cache = cache;
         this.shardPrefix = shardPrefix;
@@ -58,6 +71,13 @@ public final class Index {
      */
     public <T> CompletableFuture<T> read(Function<IndexView, T> reader, @Nullable IndexView previousView) {
         return new IndexRead<>(this, reader, (IndexRead<?>) previousView).start();
+    }
+
+    /** Runs {@code step}, which reads pages of {@code inputBytes} and may rewrite them, when the node has memory for it. */
+    <T> CompletableFuture<T> runRewriteStep(long inputBytes, Supplier<CompletableFuture<T>> step) {
+        return memoryPool
+                .getQueue(MemoryPool.Stage.MAINTENANCE)
+                .runStep(REWRITE_COPY_COUNT * inputBytes, store.getEventLoop(), step);
     }
 
     /** Returns the approximate heap size of the active and the frozen memory table: zero if both are empty. */

@@ -2,6 +2,7 @@ package io.varve.engine.index;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.runtime.Environment;
 import java.util.Collections;
 import java.util.Comparator;
@@ -60,7 +61,7 @@ public final class IndexCache {
             return;
         }
         entry.queue.entries.add(entry);
-        addSize(entry.queue, extent.size() + ENTRY_OVERHEAD_BYTES);
+        addSize(entry.queue, estimateEntryBytes(extent));
         while (sizeBytes > maxBytes) {
             remove(Collections.max(queues.values(), Comparator.comparingDouble(EvictionQueue::getLoad))
                     .selectVictim());
@@ -72,7 +73,7 @@ public final class IndexCache {
         if (entry != null) {
             entry.bytes = null;
             entry.queue.entries.remove(entry);
-            addSize(entry.queue, -(extent.size() + ENTRY_OVERHEAD_BYTES));
+            addSize(entry.queue, -estimateEntryBytes(extent));
         }
     }
 
@@ -96,7 +97,11 @@ public final class IndexCache {
         return grantedBytes;
     }
 
-    private void addSize(EvictionQueue queue, int deltaBytes) {
+    private static long estimateEntryBytes(Extent extent) {
+        return RequestMemory.estimateArrayBytes(extent.size()) + ENTRY_OVERHEAD_BYTES;
+    }
+
+    private void addSize(EvictionQueue queue, long deltaBytes) {
         queue.sizeBytes += deltaBytes;
         sizeBytes += deltaBytes;
     }

@@ -16,6 +16,7 @@ public record IndexOptions(int pageBytes, int fileBytes, int mergeFanIn) {
     public static final IndexOptions TINY = new IndexOptions(128, 2048, 2);
 
     private static final int MAX_FILE_BYTES = 64 << 20;
+    private static final int MIN_FLUSH_STEP_BYTES = 64 << 10;
 
     public IndexOptions {
         checkArgument(pageBytes > 0, "pageBytes is %s; the minimum is 1", pageBytes);
@@ -31,6 +32,17 @@ public record IndexOptions(int pageBytes, int fileBytes, int mergeFanIn) {
     /** Returns the record bytes after which long work yields to commits. Tiny files give many steps in simulations. */
     public int getStepBytes() {
         return Math.max(256, fileBytes / 64);
+    }
+
+    /** Returns the most memory that the flush of a memory table of {@code tableBytes} needs besides that table. */
+    public long estimateFlushBytes(long tableBytes) {
+        // A step ends with a whole section, and its bytes are in pages and again in files.
+        return 2 * Math.min(tableBytes, 2 * getFlushStepBytes());
+    }
+
+    /** Returns the size after which a flush writes the sections that it has encoded. */
+    long getFlushStepBytes() {
+        return Math.max(MIN_FLUSH_STEP_BYTES, 2L * fileBytes);
     }
 
     /** Returns the size below which sections share a file and runs belong to the lowest merge tier. */

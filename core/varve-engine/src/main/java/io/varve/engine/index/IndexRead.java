@@ -19,6 +19,8 @@ final class IndexRead<T> implements IndexView {
     private final PinnedExtents extents;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private boolean isRunning;
+    private boolean retainsPages;
+    private boolean hasCleanup;
     private @Nullable QueuedWork work;
 
     /** The reads of this attempt. The first attempt, which is usually the only one, records none. */
@@ -32,7 +34,10 @@ final class IndexRead<T> implements IndexView {
         this.reader = reader;
         this.extents =
                 predecessor == null || predecessor.extents.isFull() ? new PinnedExtents(index) : predecessor.extents;
-        if (predecessor != null && extents == predecessor.extents) {
+        if (predecessor != null && extents != predecessor.extents) {
+            predecessor.extents.close();
+        } else if (predecessor != null) {
+            hasCleanup = predecessor.hasCleanup;
             attemptReads = new ArrayList<>();
             furthestReads = predecessor.attemptReads == null ? List.of() : predecessor.attemptReads;
             // Its reads would retain all earlier predecessors.
@@ -50,25 +55,43 @@ final class IndexRead<T> implements IndexView {
         try {
             T value = runReader();
             if (!extents.hasStartedLoads()) {
+                if (retainsPages) {
+                    closeExtentsWithWork();
+                } else {
+                    extents.close();
+                }
                 result.complete(value);
                 return;
             }
         } catch (RuntimeException | Error e) {
             if (!extents.hasStartedLoads() && (work == null || work.isRunning())) {
+                extents.close();
                 result.completeExceptionally(e);
                 return;
             }
         }
+        closeExtentsWithWork();
         prefetchRemainingReads();
         extents.awaitLoads().whenComplete((ignored, error) -> {
             if (error != null) {
+                extents.close();
                 result.completeExceptionally(Futures.unwrapCause(error));
             } else if (work != null) {
                 work.execute(this::runAttempt);
-            } else if (!result.isDone()) {
+            } else if (result.isDone()) {
+                extents.close();
+            } else {
                 runAttempt();
             }
         });
+    }
+
+    /** Work that passes its deadline gets no further turn, so its read never completes. */
+    private void closeExtentsWithWork() {
+        if (work != null && !hasCleanup) {
+            hasCleanup = true;
+            work.addCleanup(extents::close);
+        }
     }
 
     /**
@@ -81,12 +104,15 @@ final class IndexRead<T> implements IndexView {
         if (reads.size() >= furthestReads.size()) {
             furthestReads = reads;
         } else {
-            runReads(furthestReads.subList(reads.size(), furthestReads.size()));
+            for (int position = reads.size(); position < furthestReads.size() && !extents.isLarge(); position++) {
+                runReads(furthestReads.subList(position, position + 1));
+            }
         }
     }
 
     private T runReader() {
         isRunning = true;
+        extents.startAttempt();
         try {
             return reader.apply(this);
         } finally {
@@ -100,6 +126,17 @@ final class IndexRead<T> implements IndexView {
         if (!turnWork.isRunning()) {
             throw new CacheMissException();
         }
+    }
+
+    @Override
+    public void retainPages() {
+        checkState(work != null, "retainPages requires runInTurnOf");
+        retainsPages = true;
+    }
+
+    @Override
+    public long getAccessedBytes() {
+        return extents.getAccessedBytes();
     }
 
     @Override

@@ -17,6 +17,12 @@ public interface IndexView {
      */
     void runInTurnOf(QueuedWork work);
 
+    /** Keeps this view's pages until a later read inherits them, or the work of {@link #runInTurnOf} ends. */
+    void retainPages();
+
+    /** Returns the size of the pages that this attempt has used, each time anew, plus the memory of the loads that it needs. */
+    long getAccessedBytes();
+
     /** Returns the value of {@code key}, or null. The value shares a larger buffer, so copy it to retain it long. */
     @Nullable
     ByteString get(Family family, byte[] key);

@@ -3,15 +3,14 @@ package io.varve.engine.index;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.engine.format.IndexManifest;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Flushes and merges the files of a leader's {@link Index}. Confined to the event loop of that index. */
 public final class IndexWriter implements AutoCloseable {
@@ -21,7 +20,7 @@ public final class IndexWriter implements AutoCloseable {
     private final MergeScheduler mergeScheduler;
     private final Map<Family, Long> activeDeletedBytes = new EnumMap<>(Family.class);
     private final Map<Family, Long> frozenDeletedBytes = new EnumMap<>(Family.class);
-    private boolean isFlushing;
+    private @Nullable Flush flush;
 
     /** {@code directory} is relative to the shard prefix, ends in a slash, and is used by no other writer, ever (R2). */
     public IndexWriter(Index index, String directory, IndexOptions options) {
@@ -51,24 +50,12 @@ public final class IndexWriter implements AutoCloseable {
      */
     public CompletableFuture<Void> flushFrozenTable() {
         MemoryTable table = index.frozenTable;
-        if (table == null || isFlushing) {
+        if (table == null || flush != null) {
             throw new IllegalStateException(
                     "The index of '" + index.shardPrefix + "' has no frozen table that awaits a flush");
         }
-        isFlushing = true;
-        List<Supplier<List<EncodedSection>>> encoders = new ArrayList<>();
-        for (Family family : Family.ALL) {
-            KeyOrder order = table.getFamily(family).getOrder().copy();
-            boolean keepTombstones = !index.runs.getRuns(family).isEmpty();
-            encoders.add(() -> SectionEncoder.encodeSections(family, order.openCursor(), keepTombstones, options));
-        }
-        return writer.writeSections(
-                        () -> encoders.stream()
-                                .flatMap(encoder -> encoder.get().stream())
-                                .toList(),
-                        true,
-                        this::installSections)
-                .thenRun(mergeScheduler::startDueMerges);
+        flush = new Flush(index, table, writer, options);
+        return flush.writeSections(this::installSections).thenRun(mergeScheduler::startDueMerges);
     }
 
     /**
@@ -92,7 +79,7 @@ public final class IndexWriter implements AutoCloseable {
         frozenDeletedBytes.forEach(mergeScheduler::recordDeletedBytes);
         frozenDeletedBytes.clear();
         index.frozenTable = null;
-        isFlushing = false;
+        flush = null;
     }
 
     /**
@@ -110,6 +97,9 @@ public final class IndexWriter implements AutoCloseable {
     public Set<String> getLiveFiles() {
         Set<String> files = getFiles(index.getManifest());
         files.addAll(writer.getPendingFiles());
+        if (flush != null) {
+            flush.getWrittenSections().forEach(section -> files.add(section.file.getRelativeKey()));
+        }
         return files;
     }
 

@@ -110,6 +110,11 @@ final class Merge {
         List<MergeInput> sources = candidates.stream()
                 .filter(input -> ByteArrays.isLess(input.section().startKey, endKey))
                 .toList();
+        return index.runRewriteStep(
+                MergeInput.countPageBytes(sources, startKey, endKey), () -> rewriteRange(sources, startKey, endKey));
+    }
+
+    private CompletableFuture<Void> rewriteRange(List<MergeInput> sources, byte[] startKey, byte[] endKey) {
         boolean keepTombstones = overlapsOlderRun(startKey, endKey);
         return Futures.collectResults(sources.stream()
                         .map(source -> source.readEntries(index.loader, startKey, endKey))

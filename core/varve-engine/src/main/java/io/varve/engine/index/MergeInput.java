@@ -40,6 +40,20 @@ record MergeInput(Section section, SectionFooter footer) {
         return maxEndKey;
     }
 
+    /** Returns the size of the pages that {@link #readEntries} reads from {@code inputs} for a key range. */
+    static long countPageBytes(List<MergeInput> inputs, byte[] startKey, byte[] endKey) {
+        return inputs.stream()
+                .flatMap(input -> input
+                        .section
+                        .getPageExtents(
+                                input.footer,
+                                ByteArrays.max(startKey, input.section.startKey),
+                                ByteArrays.min(endKey, input.section.endKey))
+                        .stream())
+                .mapToLong(Extent::size)
+                .sum();
+    }
+
     /** Returns a cursor, usable on any thread, over the entries in a key range. */
     CompletableFuture<EntryCursor> readEntries(ExtentLoader loader, byte[] stepStartKey, byte[] stepEndKey) {
         byte[] startKey = ByteArrays.max(stepStartKey, section.startKey);

@@ -1,24 +1,49 @@
 package io.varve.engine.index;
 
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.MemoryQueue;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.store.Priority;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The extents that one {@link Index#read} call has used since its first miss, which stay available to it even if the
- * cache evicts them.
+ * cache evicts them. They are reserved before they load. A read that gets no memory drops them all, and waits for more.
  */
 final class PinnedExtents {
     private static final int MAX_INHERITED_EXTENTS = 2048;
 
+    /** Above this size, the extents are not passed to a later read, and none is loaded on speculation. */
+    private static final long MAX_OPTIONAL_BYTES = 64 << 20;
+
     private final Index index;
     private final Map<Extent, byte[]> contents = new HashMap<>();
     private final List<CompletableFuture<?>> loads = new ArrayList<>();
+
+    /** The extents that count in {@link #pinnedBytes} or {@link #deniedBytes}. */
+    private final Set<Extent> countedExtents = new HashSet<>();
+
+    private MemoryQueue.@Nullable Account account;
+
+    /** The size of the contents and of the running loads. */
+    private long pinnedBytes;
+
+    private long reservedBytes;
+
+    /** The size of the loads that did not start for lack of memory. */
+    private long deniedBytes;
+
+    private long accessedBytes;
+    private boolean isClosed;
+    private @Nullable CompletableFuture<Void> runningLoads;
 
     PinnedExtents(Index index) {
         this.index = index;
@@ -30,7 +55,7 @@ final class PinnedExtents {
         if (footer == null) {
             footer = contents.get(section.footerExtent);
         } else if (!contents.isEmpty()) {
-            contents.put(section.footerExtent, footer);
+            pinCachedExtent(section.footerExtent, footer);
         }
         if (footer == null) {
             startLoad(section, List.of(section.footerExtent), CachePartition.forFooter(section.family));
@@ -39,10 +64,54 @@ final class PinnedExtents {
     }
 
     byte @Nullable [] getPage(Extent extent) {
-        return contents.isEmpty() ? index.cache.get(extent) : contents.computeIfAbsent(extent, index.cache::get);
+        accessedBytes += extent.size();
+        byte[] page = contents.isEmpty() ? null : contents.get(extent);
+        if (page == null) {
+            page = index.cache.get(extent);
+            if (page != null && !contents.isEmpty()) {
+                pinCachedExtent(extent, page);
+            }
+        }
+        return page;
+    }
+
+    /** Without memory the extent stays unpinned. If the cache evicts it, a later attempt loads it. */
+    private void pinCachedExtent(Extent extent, byte[] content) {
+        if (!countedExtents.contains(extent) && tryPinBytes(extent.size())) {
+            countedExtents.add(extent);
+            contents.put(extent, content);
+        }
+    }
+
+    private boolean tryPinBytes(long byteCount) {
+        long missingBytes = pinnedBytes + byteCount - reservedBytes;
+        if (missingBytes > 0) {
+            if (isClosed || !getAccount().tryAddBytes(missingBytes)) {
+                return false;
+            }
+            reservedBytes += missingBytes;
+        }
+        pinnedBytes += byteCount;
+        return true;
+    }
+
+    private MemoryQueue.Account getAccount() {
+        if (account == null) {
+            account = index.memoryPool.getQueue(MemoryPool.Stage.INDEX_READS).newAccount();
+        }
+        return account;
     }
 
     void startLoad(Section section, List<Extent> extents, CachePartition partition) {
+        long byteCount = 0;
+        for (Extent extent : extents) {
+            byteCount += countedExtents.add(extent) ? estimateLoadBytes(extent) : 0;
+        }
+        accessedBytes += byteCount;
+        if (deniedBytes > 0 || !tryPinBytes(byteCount)) {
+            deniedBytes += byteCount;
+            return;
+        }
         loads.add(index.loader
                 .loadExtents(extents, partition, Priority.FOREGROUND)
                 .handle((loaded, error) -> {
@@ -58,19 +127,70 @@ final class PinnedExtents {
                 }));
     }
 
+    /** An extent is in memory twice: first beside the store's reply, and then beside the values that are parsed from it. */
+    private static long estimateLoadBytes(Extent extent) {
+        return 2 * RequestMemory.estimateArrayBytes(extent.size());
+    }
+
     /** Returns whether these are too many extents to pass to a later read. */
     boolean isFull() {
-        return contents.size() > MAX_INHERITED_EXTENTS;
+        return contents.size() > MAX_INHERITED_EXTENTS || isLarge();
+    }
+
+    boolean isLarge() {
+        return pinnedBytes + deniedBytes > MAX_OPTIONAL_BYTES;
+    }
+
+    long getAccessedBytes() {
+        return accessedBytes;
+    }
+
+    void startAttempt() {
+        accessedBytes = 0;
     }
 
     boolean hasStartedLoads() {
-        return !loads.isEmpty();
+        return !loads.isEmpty() || deniedBytes > 0;
     }
 
-    /** Returns a future for the loads started since the previous call. */
+    /** Returns a future for the loads started since the previous call, and for the memory of those that were denied. */
     CompletableFuture<Void> awaitLoads() {
         CompletableFuture<Void> result = CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
         loads.clear();
-        return result;
+        runningLoads = result;
+        return deniedBytes == 0 ? result : result.thenCompose(ignored -> awaitMemory());
+    }
+
+    /** Reads that kept their pages while they wait could block each other. Doubling bounds the number of restarts. */
+    private CompletableFuture<Void> awaitMemory() {
+        long byteCount = 2 * pinnedBytes + deniedBytes;
+        releaseExtents();
+        return getAccount().awaitBytes(byteCount, index.store.getEventLoop()).thenRun(() -> {
+            reservedBytes += byteCount;
+            if (isClosed) {
+                releaseExtents();
+            }
+        });
+    }
+
+    /** Releases the memory, once the running loads have ended. */
+    void close() {
+        isClosed = true;
+        if (runningLoads == null) {
+            releaseExtents();
+        } else {
+            runningLoads.whenComplete((ignored, error) -> releaseExtents());
+        }
+    }
+
+    private void releaseExtents() {
+        contents.clear();
+        countedExtents.clear();
+        if (account != null) {
+            account.addBytes(-reservedBytes);
+        }
+        reservedBytes = 0;
+        pinnedBytes = 0;
+        deniedBytes = 0;
     }
 }

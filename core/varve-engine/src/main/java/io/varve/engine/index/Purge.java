@@ -107,11 +107,14 @@ final class Purge {
 
     /** {@code inputs} are ordered from the newest run to the oldest. */
     private CompletableFuture<Void> purgeInputs(List<MergeInput> inputs, byte[] startKey, byte[] endKey) {
-        return Futures.collectResults(inputs.stream()
-                        .map(input -> input.readEntries(index.loader, startKey, endKey))
-                        .toList())
-                .thenApplyAsync(
-                        Purge::findShadowedKeys, index.store.getEnvironment().getBackgroundExecutor())
+        return index.runRewriteStep(
+                        MergeInput.countPageBytes(inputs, startKey, endKey),
+                        () -> Futures.collectResults(inputs.stream()
+                                        .map(input -> input.readEntries(index.loader, startKey, endKey))
+                                        .toList())
+                                .thenApplyAsync(
+                                        Purge::findShadowedKeys,
+                                        index.store.getEnvironment().getBackgroundExecutor()))
                 .thenCompose(shadowedKeys -> Futures.runConcurrently(
                         IntStream.range(0, inputs.size())
                                 .filter(position -> !shadowedKeys.get(position).isEmpty())
@@ -161,6 +164,14 @@ final class Purge {
     }
 
     private CompletableFuture<Void> rewriteSections(List<MergeInput> inputs, Set<ByteBuffer> omittedKeys) {
+        return index.runRewriteStep(
+                inputs.stream()
+                        .mapToLong(input -> input.section().getLiveSize())
+                        .sum(),
+                () -> copyEntries(inputs, omittedKeys));
+    }
+
+    private CompletableFuture<Void> copyEntries(List<MergeInput> inputs, Set<ByteBuffer> omittedKeys) {
         int[] offsets = new int[inputs.size() + 1];
         boolean isRecentData =
                 inputs.stream().allMatch(input -> input.section().getLiveSize() < options.getSmallSectionBytes());

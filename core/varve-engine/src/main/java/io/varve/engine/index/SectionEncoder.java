@@ -9,16 +9,21 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a sorted stream of entries as sections of bounded size. It runs on the background executor. */
 final class SectionEncoder {
     private final Family family;
+    private final EntryCursor entries;
+    private final Predicate<IndexEntry> isKept;
     private final IndexOptions options;
     private final List<EncodedSection> sections = new ArrayList<>();
-    private final PageBuilder page = new PageBuilder();
+    private PageBuilder page = new PageBuilder();
     private SectionFooter.Encoder footer = new SectionFooter.Encoder();
     private @Nullable EncodedSection currentSection;
     private long[] keyHashes = new long[64];
     private int keyCount;
     private long pageMaxVersion;
+    private boolean isExhausted;
 
-    private SectionEncoder(Family family, IndexOptions options) {
+    SectionEncoder(Family family, EntryCursor entries, Predicate<IndexEntry> isKept, IndexOptions options) {
+        this.entries = entries;
+        this.isKept = isKept;
         this.family = family;
         this.options = options;
     }
@@ -30,16 +35,46 @@ final class SectionEncoder {
 
     static List<EncodedSection> encodeSections(
             Family family, EntryCursor entries, Predicate<IndexEntry> isKept, IndexOptions options) {
-        SectionEncoder encoder = new SectionEncoder(family, options);
-        while (entries.next()) {
-            if (isKept.test(entries)) {
-                encoder.addEntry(entries);
+        SectionEncoder encoder = new SectionEncoder(family, entries, isKept, options);
+        List<EncodedSection> encoded = new ArrayList<>();
+        while (!encoder.isExhausted()) {
+            encoded.addAll(encoder.encodeNextSections());
+        }
+        return encoded;
+    }
+
+    boolean isExhausted() {
+        return isExhausted;
+    }
+
+    /** Encodes entries until a section is complete or no entry remains. */
+    List<EncodedSection> encodeNextSections() {
+        sections.clear();
+        while (sections.isEmpty() && !isExhausted) {
+            isExhausted = !entries.next();
+            if (isExhausted) {
+                finishCurrentSection();
+            } else if (isKept.test(entries)) {
+                // The key range of its own section keeps the reads and merges of neighboring keys from loading a large
+                // value.
+                boolean isLarge = entries.valueLength >= options.fileBytes() / 2;
+                if (isLarge) {
+                    finishCurrentSection();
+                }
+                addEntry(entries);
+                if (isLarge) {
+                    finishCurrentSection();
+                    page = new PageBuilder();
+                }
             }
         }
-        if (encoder.currentSection != null) {
-            encoder.finishSection(encoder.currentSection);
+        return List.copyOf(sections);
+    }
+
+    private void finishCurrentSection() {
+        if (currentSection != null) {
+            finishSection(currentSection);
         }
-        return encoder.sections;
     }
 
     private void addEntry(IndexEntry entry) {

@@ -3,6 +3,7 @@ package io.varve.engine.log;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.index.Index;
@@ -31,7 +32,10 @@ public final class LogReplica {
     private static final long NEAR_END_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final int SECTIONS_PER_UPDATE = 16;
 
-    final LogTail tail = new LogTail();
+    /** With a larger section in the tail, an update of several could exceed the size limit of a message. */
+    private static final int MAX_BATCHED_SECTION_BYTES = 1 << 20;
+
+    final LogTail tail = new LogTail(this::recordTailSize);
     final LogWalker walker;
 
     /** The running takeovers, including abandoned ones. */
@@ -39,6 +43,8 @@ public final class LogReplica {
 
     private final ShardLog log;
     private final IndexCache indexCache;
+    private final MemoryPool memoryPool;
+    private final ReplicaMemory memory;
     private final SharedBarrier catchUpBarrier;
 
     // Records are applied only on demand, so a standby spends no CPU time on those that a checkpoint covers first.
@@ -49,10 +55,17 @@ public final class LogReplica {
     private long takenIndexCount;
     private OptionalLong lastUpdateNanos = OptionalLong.empty();
 
+    /** Creates a replica without a memory limit, for a process that opens few shards at a time. */
     public LogReplica(ShardLog log, Streams streams, IndexCache indexCache) {
+        this(log, streams, indexCache, new MemoryPool(Long.MAX_VALUE));
+    }
+
+    public LogReplica(ShardLog log, Streams streams, IndexCache indexCache, MemoryPool memoryPool) {
+        this.memoryPool = memoryPool;
+        this.memory = new ReplicaMemory(memoryPool);
         this.log = log;
         this.indexCache = indexCache;
-        this.walker = new LogWalker(log, streams, tail);
+        this.walker = new LogWalker(log, streams, tail, memory);
         this.catchUpBarrier = SharedBarrier.newSerialBarrier(log.store(), () -> walker.walkToEnd(isStreaming()));
     }
 
@@ -86,7 +99,8 @@ public final class LogReplica {
         if (index == null
                 || root.getCheckpoint() != indexRoot.getCheckpoint()
                 || !root.manifest().equals(indexRoot.manifest())) {
-            index = new Index(log.store(), indexCache, ShardLayout.getShardPrefix(log.shard()), root.manifest());
+            index = new Index(
+                    log.store(), indexCache, memoryPool, ShardLayout.getShardPrefix(log.shard()), root.manifest());
             appliedSectionCount = 0;
         }
         indexRoot = root;
@@ -96,7 +110,7 @@ public final class LogReplica {
             try {
                 current.applyRecords(section.getRecords());
             } catch (IllegalArgumentException e) {
-                index = null;
+                discardIndex();
                 throw new CorruptObjectException(
                         section.getEpoch() == 0
                                 ? ShardLayout.getShardPrefix(log.shard()) + "log/"
@@ -104,7 +118,24 @@ public final class LogReplica {
                         "has malformed records: " + e.getMessage());
             }
         }
+        memory.setTableBytes(current.getMemoryTableBytes());
         return current;
+    }
+
+    public ReplicaMemory getMemory() {
+        return memory;
+    }
+
+    private void recordTailSize(long byteCount) {
+        if (index != null && getRoot().getCheckpoint() != indexRoot.getCheckpoint()) {
+            discardIndex();
+        }
+        memory.setTailBytes(byteCount);
+    }
+
+    private void discardIndex() {
+        index = null;
+        memory.setTableBytes(0);
     }
 
     /** Reads a state that includes every section that is durable now. */
@@ -151,7 +182,7 @@ public final class LogReplica {
     public Index takeIndex() {
         takenIndexCount++;
         Index taken = getIndex();
-        index = null;
+        discardIndex();
         return taken;
     }
 
@@ -159,7 +190,7 @@ public final class LogReplica {
     public Index copyIndex() {
         index = null;
         Index copy = getIndex();
-        index = null;
+        discardIndex();
         return copy;
     }
 
@@ -178,7 +209,12 @@ public final class LogReplica {
                         Lists.partition(
                                         Stream.concat(tail.getSections().stream(), Stream.of(progress))
                                                 .toList(),
-                                        SECTIONS_PER_UPDATE)
+                                        tail.getSections().stream()
+                                                        .allMatch(section -> section.getRecords()
+                                                                        .size()
+                                                                <= MAX_BATCHED_SECTION_BYTES)
+                                                ? SECTIONS_PER_UPDATE
+                                                : 1)
                                 .iterator(),
                         LogReplica::encodeUpdate));
     }
@@ -208,7 +244,21 @@ public final class LogReplica {
         }
         if (update.getSectionsCount() > 0) {
             lastUpdateNanos = OptionalLong.of(log.store().getEnvironment().nanoTime());
-            update.getSectionsList().forEach(tail::addSection);
+            update.getSectionsList().forEach(this::addReplicatedSection);
+        }
+    }
+
+    /** Without memory, it keeps only the end position of {@code section}, which makes the replica incomplete. */
+    private void addReplicatedSection(LogSection section) {
+        if (memory.hasRoomForUpdate(section) || (section.getRecords().isEmpty() && !tail.hasGap())) {
+            tail.addSection(section);
+        } else if (!tail.hasGap()) {
+            tail.addSection(LogSection.newBuilder()
+                    .setEpoch(section.getEpoch())
+                    .setSlot(section.getSlot())
+                    .setFirstPosition(section.getEndPosition())
+                    .setEndPosition(section.getEndPosition())
+                    .build());
         }
     }
 
@@ -228,7 +278,7 @@ public final class LogReplica {
             return false;
         }
         tail.clear();
-        index = null;
+        discardIndex();
         lastUpdateNanos = OptionalLong.empty();
         return true;
     }

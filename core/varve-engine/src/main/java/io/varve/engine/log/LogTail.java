@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A root and the consecutive durable sections after its checkpoint. Confined to the shard's event loop. */
@@ -30,6 +32,14 @@ final class LogTail {
 
     /** The highest end position that {@link #clear} has discarded. Replies may have reflected it. */
     private long discardedPosition;
+
+    private final LongConsumer sizeListener;
+    private long sizeBytes;
+
+    /** {@code sizeListener} gets the heap size of all sections after each change. */
+    LogTail(LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
+    }
 
     boolean hasRoot() {
         return root != null;
@@ -74,23 +84,40 @@ final class LogTail {
             root = newRoot;
             sections.removeIf(section -> section.getEndPosition() <= newRoot.getCheckpoint());
             connectEarlySections();
+            sizeBytes = Stream.concat(sections.stream(), earlySections.values().stream())
+                    .mapToLong(ReplicaMemory::estimateSectionBytes)
+                    .sum();
+            sizeListener.accept(sizeBytes);
         }
     }
 
     /** Adds a durable section, in any order and any number of times. */
     void addSection(LogSection section) {
         if (isEarly(section)) {
-            earlySections.merge(
-                    section.getFirstPosition(),
-                    section,
-                    (earlier, later) -> later.getEndPosition() >= earlier.getEndPosition() ? later : earlier);
-            if (earlySections.size() > MAX_EARLY_SECTIONS) {
-                earlySections.pollFirstEntry();
-            }
+            addEarlySection(section);
         } else {
             appendIfNext(section);
             connectEarlySections();
         }
+        sizeListener.accept(sizeBytes);
+    }
+
+    private void addEarlySection(LogSection section) {
+        LogSection earlier = earlySections.get(section.getFirstPosition());
+        if (earlier == null || section.getEndPosition() >= earlier.getEndPosition()) {
+            earlySections.put(section.getFirstPosition(), section);
+            sizeBytes += ReplicaMemory.estimateSectionBytes(section)
+                    - (earlier == null ? 0 : ReplicaMemory.estimateSectionBytes(earlier));
+        }
+        if (earlySections.size() > MAX_EARLY_SECTIONS) {
+            removeEarlySection(earlySections.firstKey());
+        }
+    }
+
+    private LogSection removeEarlySection(long firstPosition) {
+        LogSection section = requireNonNull(earlySections.remove(firstPosition));
+        sizeBytes -= ReplicaMemory.estimateSectionBytes(section);
+        return section;
     }
 
     /** Records that the tail holds every section of {@code epoch} before {@code slot}. */
@@ -108,6 +135,8 @@ final class LogTail {
         }
         sections.clear();
         earlySections.clear();
+        sizeBytes = 0;
+        sizeListener.accept(0);
         progressEpoch = 0;
         release = null;
     }
@@ -121,7 +150,7 @@ final class LogTail {
 
     private void connectEarlySections() {
         while (hasGap() && !isEarly(earlySections.firstEntry().getValue())) {
-            appendIfNext(earlySections.pollFirstEntry().getValue());
+            appendIfNext(removeEarlySection(earlySections.firstKey()));
         }
     }
 
@@ -131,6 +160,7 @@ final class LogTail {
         }
         if (section.getEndPosition() > section.getFirstPosition()) {
             sections.add(section);
+            sizeBytes += ReplicaMemory.estimateSectionBytes(section);
         }
         if (section.getIsRelease()) {
             release = section;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Extends a {@link LogTail} from the store (S4). Confined to the shard's event loop. */
@@ -22,12 +23,14 @@ final class LogWalker {
     private final ShardLog log;
     private final Streams streams;
     private final LogTail tail;
+    private final ReplicaMemory memory;
     private CompletableFuture<Void> firstRootRead = CompletableFuture.completedFuture(null);
 
     /** The seals of the log of format version 1. Null until that log has been read to its final end. */
     private @Nullable List<LegacyWalk.Seal> legacySeals;
 
-    LogWalker(ShardLog log, Streams streams, LogTail tail) {
+    LogWalker(ShardLog log, Streams streams, LogTail tail, ReplicaMemory memory) {
+        this.memory = memory;
         this.log = log;
         this.streams = streams;
         this.tail = tail;
@@ -107,13 +110,42 @@ final class LogWalker {
 
     /** Reads the missing sections of {@code extent} before the durable {@code endSlot}. The tail holds all earlier extents. */
     CompletableFuture<Void> readExtent(LogExtent extent, long endSlot) {
+        return readExtent(extent, endSlot, memory.newReplay());
+    }
+
+    /** If {@code replay} gets too little memory, the extent is read again after a wait for the measured amount. */
+    private CompletableFuture<Void> readExtent(LogExtent extent, long endSlot, ReplicaMemory.Replay replay) {
+        return readSections(extent, endSlot, replay)
+                .whenComplete((ignored, error) -> replay.release())
+                .thenCompose(ignored -> replay.isComplete()
+                        ? CompletableFuture.completedFuture(null)
+                        : replay.awaitRetry(log.store().getEventLoop())
+                                .thenCompose(retry -> retryExtent(extent, endSlot, retry)));
+    }
+
+    /** During the wait, another leader's checkpoint may have covered {@code extent}. */
+    private CompletableFuture<Void> retryExtent(LogExtent extent, long endSlot, ReplicaMemory.Replay retry) {
+        return refreshRoot()
+                .thenCompose(ignored -> tail.getRoot().extents().get(0).getEpoch() > extent.getEpoch()
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : readExtent(extent, endSlot, retry))
+                .whenComplete((ignored, error) -> retry.release());
+    }
+
+    private CompletableFuture<Void> readSections(LogExtent extent, long endSlot, ReplicaMemory.Replay replay) {
+        Predicate<LogSection> filter = section -> section.getShard() == log.shard()
+                && section.getEpoch() == extent.getEpoch()
+                && replay.tryAddSection(section);
         long nextSlot = tail.getNextSlot(extent);
-        return callReader(extent, reader -> reader.readSections(log.shard(), extent.getEpoch(), nextSlot, endSlot))
+        return callReader(extent, reader -> reader.readSections(filter, nextSlot, endSlot))
                 // S4: only a root that is read after the trim position covers the skipped slots.
                 .thenCompose(result -> (result.isPartial()
                                 ? refreshRoot()
                                 : CompletableFuture.<Void>completedFuture(null))
                         .thenRun(() -> {
+                            if (!replay.isComplete()) {
+                                return;
+                            }
                             for (LogSection section : result.sections()) {
                                 checkReached(extent, section.getFirstPosition());
                                 tail.addSection(section);

@@ -8,9 +8,12 @@ import io.varve.engine.stream.StreamWriter;
 import io.varve.engine.stream.Streams;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One attempt to become a shard's leader: find or force the end of the current epoch, then name the next in the root (S4). */
 public final class Takeover {
+    private static final long MEMORY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ShardLog log;
     private final LogReplica replica;
     private final LogTail tail;
@@ -109,6 +112,13 @@ public final class Takeover {
 
     /** The tail holds all of {@code endedEpoch}. The new root keeps the checkpoint of the one that it replaces. */
     private CompletableFuture<Optional<StreamWriter>> publishEpoch(EpochId endedEpoch, long endSlot) {
+        // The checkpoints of this node's other shards make room. After its timeout, the attempt fails at the swap.
+        if (!log.store().isClosed() && !replica.getMemory().tryReserveLeader()) {
+            return CompletableFuture.completedFuture(endedEpoch)
+                    .thenComposeAsync(
+                            epoch -> publishEpoch(epoch, endSlot),
+                            task -> log.store().getEventLoop().schedule(MEMORY_POLL_NANOS, task));
+        }
         return streams.openWriter()
                 .whenCompleteAsync((writer, error) -> {}, log.store().getEventLoop())
                 .thenCompose(writer -> {

@@ -7,6 +7,8 @@ import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.block.SharedUploads;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.log.ShardLayout;
@@ -38,7 +40,7 @@ final class Repacker {
     private long stepCount;
     private boolean isComplete = true;
 
-    private record Plan(List<BlockObject> sources, String lastName, long generation) {}
+    private record Plan(List<BlockObject> sources, String lastName) {}
 
     private record Source(BlockObject object, List<ByteString> blocks) {}
 
@@ -69,12 +71,37 @@ final class Repacker {
                     lastName = plan.lastName();
                     return context.stateMachine()
                             .settlePacks()
-                            .thenCompose(ignored -> Futures.collectResults(plan.sources().stream()
-                                    .map(this::readSource)
-                                    .toList()))
-                            .thenCompose(sources -> replaceSources(
-                                    sources.stream().flatMap(Optional::stream).toList(), plan.generation()));
+                            .thenCompose(ignored -> context.memoryPool()
+                                    .getQueue(MemoryPool.Stage.MAINTENANCE)
+                                    .runStep(
+                                            estimateStepBytes(plan),
+                                            context.log().store().getEventLoop(),
+                                            () -> copySources(plan)));
                 });
+    }
+
+    /** The sources, and the new object. */
+    private static long estimateStepBytes(Plan plan) {
+        return plan.sources().stream()
+                        .mapToLong(source -> RequestMemory.estimateArrayBytes(source.computeBodySize()))
+                        .sum()
+                + RequestMemory.estimateArrayBytes(plan.sources().stream()
+                        .mapToLong(BlockObject::computeBodySize)
+                        .sum());
+    }
+
+    /** The generation is acquired after the wait for memory, which can outlast it. */
+    private CompletableFuture<Boolean> copySources(Plan plan) {
+        // Acquiring a generation causes log writes later, which an idle shard must not do.
+        if (plan.sources().isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return Futures.collectResults(
+                        plan.sources().stream().map(this::readSource).toList())
+                .thenCompose(sources -> context.stateMachine()
+                        .decide(decision -> context.uploadGenerations().acquireGeneration(decision.getView()))
+                        .thenCompose(generation -> replaceSources(
+                                sources.stream().flatMap(Optional::stream).toList(), generation)));
     }
 
     private Plan planStep(IndexView view) {
@@ -93,11 +120,7 @@ final class Repacker {
             }
             name = object.name();
         }
-        // Acquiring a generation causes log writes later, which an idle shard must not do.
-        return new Plan(
-                sources,
-                name,
-                sources.isEmpty() ? 0 : context.uploadGenerations().acquireGeneration(view));
+        return new Plan(sources, name);
     }
 
     /** An unreadable object stays queued, and does not hold up the others. */

@@ -1,5 +1,7 @@
 package io.varve.engine.reclaim;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.SweepSchedule;
 import io.varve.engine.index.IndexView;
@@ -19,10 +21,19 @@ public final class UploadGenerations {
     private static final long UNKNOWN = -1;
     private static final long MIN_ROTATION_MILLIS = 2000;
 
+    /** Exceeds the timeout of an upload. */
+    private static final long SLOW_UPLOAD_ROTATION_MILLIS = 30_000;
+
+    private static final int ROTATION_GROWTH_FACTOR = 4;
+
     private final StateMachine stateMachine;
 
     /** The least time that an upload has between getting its generation and being registered. */
-    private final long rotationMillis;
+    private long rotationMillis;
+
+    private final Multiset<Long> pinnedGenerations = HashMultiset.create();
+
+    private long retiredGeneration = UNKNOWN;
 
     private long durableGeneration = UNKNOWN;
     private long usedGeneration = UNKNOWN;
@@ -37,6 +48,19 @@ public final class UploadGenerations {
         loadGeneration(view);
         usedGeneration = durableGeneration;
         return durableGeneration;
+    }
+
+    /**
+     * Defers the retirement of {@code generation} while a request with its uploads is being decided, and returns the
+     * action that ends that. An upload that arrives too late gives the next ones more time.
+     */
+    public Runnable pinGeneration(long generation) {
+        if (generation <= retiredGeneration && rotationMillis < SLOW_UPLOAD_ROTATION_MILLIS) {
+            rotationMillis = Math.min(SLOW_UPLOAD_ROTATION_MILLIS, ROTATION_GROWTH_FACTOR * rotationMillis);
+            retiredGeneration = UNKNOWN;
+        }
+        pinnedGenerations.add(generation);
+        return () -> pinnedGenerations.remove(generation);
     }
 
     /** Retires the previous generation, and ends the current one if it was used. Calls must not overlap. */
@@ -62,6 +86,10 @@ public final class UploadGenerations {
         if (horizon == nextGeneration || nowMillis - ShardCounter.UPLOAD_ROTATION_TIME.get(view) < rotationMillis) {
             return generation;
         }
+        if (pinnedGenerations.elementSet().stream().anyMatch(pinned -> pinned >= horizon && pinned < generation)) {
+            return generation;
+        }
+        retiredGeneration = generation - 1;
         WriteBatch batch = decision.getBatch();
         for (long retired = horizon; retired < generation; retired++) {
             SweepSchedule.addSweep(batch, ShardLayout.getDataDirectory(retired), nowMillis);

@@ -54,6 +54,7 @@ final class CommitStepper {
             work.reply.thenRun(() -> releaseDatabase(work));
         }
         work.previousStepView = view;
+        view.retainPages();
         ActiveCommit active =
                 commitsByDatabase.computeIfAbsent(work.request.getDatabase(), name -> new ActiveCommit(work));
         if (active.hasWaiter && !hasNeighbors) {

@@ -45,6 +45,9 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         void onStreamRetired();
 
         void onEpochEnded(EpochId id);
+
+        /** Returns the heap size of the durable sections that no confirmed root covers. */
+        long getTailBytes();
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Epoch.class);

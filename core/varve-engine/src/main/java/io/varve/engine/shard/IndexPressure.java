@@ -4,7 +4,10 @@ import io.varve.engine.block.Packer;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.index.Index;
+import io.varve.engine.index.IndexOptions;
 import io.varve.engine.index.IndexWriter;
+import io.varve.engine.log.ReplicaMemory;
+import java.util.function.LongSupplier;
 
 /** Measures how far a leader's checkpoints and merges are behind its commits. Confined to the event loop. */
 final class IndexPressure {
@@ -19,14 +22,18 @@ final class IndexPressure {
 
     private final Index index;
     private final Packer packer;
+    private final LongSupplier tailBytes;
+    private final IndexOptions options;
     private final IndexWriter indexWriter;
     private final MemoryPool memoryPool;
     private long chargedBytes;
     private boolean isClosed;
 
-    IndexPressure(Index index, Packer packer, IndexWriter indexWriter, MemoryPool memoryPool) {
-        this.index = index;
-        this.packer = packer;
+    IndexPressure(Epoch epoch, IndexWriter indexWriter, IndexOptions options, MemoryPool memoryPool) {
+        this.index = epoch.getIndex();
+        this.packer = epoch.getPacker();
+        this.tailBytes = epoch.getListener()::getTailBytes;
+        this.options = options;
         this.indexWriter = indexWriter;
         this.memoryPool = memoryPool;
     }
@@ -40,13 +47,30 @@ final class IndexPressure {
 
     /** A shard may hold as much as the node has free, so one whose checkpoints hang leaves room for the others. */
     double measureMemoryBacklog() {
-        long byteCount = isClosed ? 0 : index.getMemoryTableBytes() + packer.getBufferedBytes();
+        if (isClosed) {
+            return 0;
+        }
+        long tableBytes = index.getMemoryTableBytes();
+        long byteCount = ReplicaMemory.estimateLeaderBytes(tableBytes, tailBytes.getAsLong(), options)
+                + packer.getBufferedBytes();
         long reservationBytes = (long) (byteCount * RESERVATION_FACTOR);
         if (chargedBytes < byteCount || chargedBytes > reservationBytes) {
             chargeBytes(reservationBytes);
         }
-        return (double) byteCount
-                / Math.max(1, Math.min(MAX_MEMORY_TABLE_BYTES, memoryPool.getFreeBytes(Stage.MEMORY_TABLES)));
+        return Math.max(
+                (double) (tableBytes + packer.getBufferedBytes()) / MAX_MEMORY_TABLE_BYTES,
+                (double) byteCount / Math.max(1, memoryPool.getFreeBytes(Stage.MEMORY_TABLES)));
+    }
+
+    /** Reserves for a decision with {@code recordBytes}, until the next measurement. */
+    boolean tryReserveDecision(long recordBytes) {
+        if (recordBytes <= MemoryPool.SMALL_OWNER_BYTES) {
+            return true;
+        }
+        long byteCount = ReplicaMemory.estimateLeaderBytes(recordBytes, recordBytes, options);
+        boolean isReserved = memoryPool.tryAddOversizedBytes(Stage.MEMORY_TABLES, byteCount);
+        chargedBytes += isReserved ? byteCount : 0;
+        return isReserved;
     }
 
     /** Returns whether the memory tables of all shards together use more than half of their limit. */

@@ -1,6 +1,8 @@
 package io.varve.engine.shard;
 
 import io.varve.engine.flow.AdmissionQueue;
+import io.varve.engine.flow.MemoryPool;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.log.Root;
 import io.varve.engine.reclaim.UploadGenerations;
@@ -9,6 +11,7 @@ import io.varve.engine.state.FailureException;
 import io.varve.engine.state.IncompleteCommitException;
 import io.varve.engine.state.Query;
 import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.transaction.RenewalAttempts;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.EventLoop;
@@ -16,8 +19,10 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.LogStatus;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.UploadedObject;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +35,8 @@ final class Leader {
 
     private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    private static final long STALLED_CHECKPOINT_MILLIS = 10_000;
+
     private final Epoch epoch;
     private final Maintenance maintenance;
     private final Watchers watchers;
@@ -37,6 +44,8 @@ final class Leader {
     private final CommitStepper commitStepper;
     private final LogShare logShare;
     private final ReadCounter readCounter;
+    private final RenewalAttempts renewalAttempts = new RenewalAttempts();
+    private final MemoryPool memoryPool;
     private final EventLoop eventLoop;
     private final int inlineCommitBytes;
 
@@ -49,7 +58,8 @@ final class Leader {
         this.readCounter = new ReadCounter(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
         this.commitStepper = new CommitStepper(eventLoop);
-        this.maintenance = new Maintenance(epoch, root, context, uploadGenerations);
+        this.maintenance = new Maintenance(epoch, root, context, uploadGenerations, renewalAttempts);
+        this.memoryPool = context.memoryPool();
         this.inlineCommitBytes = options.inlineCommitBytes();
     }
 
@@ -77,11 +87,11 @@ final class Leader {
     /** Runs the first turn of {@code work}. */
     void executeRequest(LeaderWork work) {
         Request request = work.request;
+        deferExpiries(work);
         if (Requests.getWaitNanos(request) > 0) {
             watchers.awaitChange(request).whenCompleteAsync((ignored, error) -> answerRequest(work), work);
-        } else if (needsCredit(work) && exceedsBacklog(request)) {
-            work.reply.complete(Failures.newOverloadResponse(
-                    "The checkpoints or merges of shard " + epoch.getLog().shard() + " are behind its commits"));
+        } else if (needsCredit(work) ? exceedsBacklog(request) : work.isMutation && isMemoryExhausted()) {
+            work.reply.complete(newBacklogResponse());
         } else if (work.isMutation && requiresUpload(work)) {
             work.reply.complete(Failures.newResponse(
                     FailureCode.UPLOAD_REQUIRED,
@@ -98,6 +108,30 @@ final class Leader {
     void close() {
         maintenance.close();
         watchers.close();
+    }
+
+    /** Neither the lease nor the uploads of {@code work} may expire only because this leader is slow to decide it. */
+    private void deferExpiries(LeaderWork work) {
+        Request request = work.request;
+        if (request.hasRenewTransaction()) {
+            Runnable removeAttempt =
+                    renewalAttempts.recordAttempt(request, epoch.getClock().getTimeMillis());
+            work.reply.thenAccept(response -> {
+                if (!response.hasFailure() || response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
+                    removeAttempt.run();
+                }
+            });
+        } else if (request.getInternal().getUploadsCount() > 0) {
+            UploadedObject upload = request.getInternal().getUploads(0);
+            work.reply.thenRun(uploadGenerations.pinGeneration(
+                    (upload.hasShare() ? upload.getShare().getObject() : upload).getGeneration()));
+        }
+    }
+
+    /** Priority requests pass the backlog limit, so during a long outage of checkpoints they too can fill the memory. */
+    private boolean isMemoryExhausted() {
+        return memoryPool.getFreeBytes(MemoryPool.Stage.MEMORY_TABLES) < 0
+                && epoch.getCheckpointTimer().getElapsedMillis() > STALLED_CHECKPOINT_MILLIS;
     }
 
     private static boolean needsCredit(LeaderWork work) {
@@ -146,10 +180,21 @@ final class Leader {
         return CompletableFuture.completedFuture(work).thenComposeAsync(this::readState, executor);
     }
 
-    private void applyDecision(LeaderWork work, Decision decision) {
+    private Response newBacklogResponse() {
+        return Failures.newOverloadResponse(
+                "The checkpoints or merges of shard " + epoch.getLog().shard() + " are behind its commits");
+    }
+
+    /** Returns false if the node has no memory for the records of {@code decision}, which then has no effect. */
+    private boolean tryApplyDecision(LeaderWork work, Decision decision) {
+        if (!maintenance.getPressure().tryReserveDecision(decision.getBatch().getSize())) {
+            return false;
+        }
         epoch.applyDecision(decision);
+        maintenance.getPressure().measureMemoryBacklog();
         work.chargeBytes(decision.getLogBytes());
         logShare.recordLogBytes(work.request.getDatabase(), decision.getLogBytes());
+        return true;
     }
 
     private void reportError(Throwable error, CompletableFuture<Response> reply) {
@@ -187,7 +232,9 @@ final class Leader {
         try {
             response = Operations.decideMutation(decision, request);
         } catch (IncompleteCommitException e) {
-            applyDecision(work, decision);
+            if (!tryApplyDecision(work, decision)) {
+                return CompletableFuture.completedFuture(newBacklogResponse());
+            }
             return continueLater(
                     work,
                     commitStepper.recordStep(
@@ -195,7 +242,9 @@ final class Leader {
                             view,
                             logShare.hasNeighbors(epoch.getEnvironment().nanoTime())));
         }
-        applyDecision(work, decision);
+        if (!tryApplyDecision(work, decision)) {
+            return CompletableFuture.completedFuture(newBacklogResponse());
+        }
         work.timer.recordDecision(epoch.getEnvironment().nanoTime());
         readCounter.recordResponse(request, response);
         commitStepper.releaseDatabase(work);
@@ -212,9 +261,18 @@ final class Leader {
             work.resumeKey = query.getNextKey();
             return continueLater(work, work);
         }
+        // The answer stays in memory while it waits for the store.
+        long heapBytes = RequestMemory.estimateResponseBytes(response);
+        MemoryPool.Reservation reservation = heapBytes <= RequestMemory.SMALL_RESPONSE_BYTES
+                ? null
+                : memoryPool.newReservation(MemoryPool.Stage.REQUESTS, work.request.getDatabase());
+        if (reservation != null && !reservation.tryResize(heapBytes)) {
+            return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
+        }
         readCounter.recordResponse(work.request, response);
-        return releaseResponse(
+        CompletableFuture<Response> released = releaseResponse(
                 readCounter.addUnsavedCounts(response), query.getRequiredPosition(), query.requiresLatest());
+        return reservation == null ? released : released.whenComplete((result, error) -> reservation.release());
     }
 
     private Response describeLog(IndexView view, GetLogPosition request) {

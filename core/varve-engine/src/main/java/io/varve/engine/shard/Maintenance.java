@@ -18,6 +18,7 @@ import io.varve.engine.reclaim.UploadGenerations;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.transaction.RenewalAttempts;
 import io.varve.engine.transaction.TransactionTimers;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StorageException;
@@ -44,12 +45,18 @@ final class Maintenance {
     private final IndexWriter indexWriter;
     private final IndexPressure pressure;
 
-    Maintenance(Epoch epoch, Root root, ShardContext context, UploadGenerations uploadGenerations) {
+    Maintenance(
+            Epoch epoch,
+            Root root,
+            ShardContext context,
+            UploadGenerations uploadGenerations,
+            RenewalAttempts renewalAttempts) {
         EngineOptions options = context.options();
         this.epoch = epoch;
         this.indexWriter =
                 new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
-        this.pressure = new IndexPressure(epoch.getIndex(), epoch.getPacker(), indexWriter, context.memoryPool());
+        this.pressure = new IndexPressure(epoch, indexWriter, options.index(), context.memoryPool());
+        pressure.measureMemoryBacklog();
         Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
         Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
         Duration retention = options.ledgerRetention();
@@ -62,13 +69,21 @@ final class Maintenance {
                 "ledger trim",
                 min(retention.dividedBy(TRIMS_PER_RETENTION), MAX_TRIM_INTERVAL),
                 () -> trimLedger(retention));
-        TransactionTimers timers = new TransactionTimers(epoch, epoch.getClock()::getGraceMillis, retention);
+        TransactionTimers timers =
+                new TransactionTimers(epoch, epoch.getClock()::getGraceMillis, retention, renewalAttempts);
         repeatTask("transaction timer", TIMER_INTERVAL, timers::runDueTimers);
         repeatTask("upload rotation", TIMER_INTERVAL, uploadGenerations::rotateIfDue);
         tickClock();
         saveClockAfter(ShardClock.TICK_INTERVAL);
         ReclaimContext reclaimContext = new ReclaimContext(
-                epoch.getLog(), context.streams(), epoch, uploadGenerations, indexWriter, options.index());
+                epoch.getLog(),
+                context.streams(),
+                epoch,
+                uploadGenerations,
+                indexWriter,
+                options.index(),
+                context.memoryPool(),
+                () -> pressure.measureMemoryBacklog() >= 1);
         Releaser releaser = new Releaser(
                 reclaimContext,
                 new Eraser(reclaimContext, checkpointer, sweeper, timers::getFirstDueMillis, options.sweepInterval()));

@@ -61,6 +61,11 @@ abstract class RequestWork extends QueuedWork {
     }
 
     @Override
+    public final void addCleanup(Runnable cleanup) {
+        reply.thenRun(cleanup);
+    }
+
+    @Override
     protected final void onDeadlineExceeded() {
         reply.complete(DEADLINE_RESPONSE);
     }

@@ -69,7 +69,10 @@ public final class Shard {
         this.updateBatcher = new UpdateBatcher(eventLoop, context.store().getEnvironment()::nanoTime, listener);
         this.queue = new AdmissionQueue(context.store().getEnvironment(), eventLoop, 1);
         this.log = new ShardLog(context.store().newChild(eventLoop), shard);
-        this.replica = new LogReplica(log, context.streams(), context.indexCache());
+        this.replica = new LogReplica(log, context.streams(), context.indexCache(), context.memoryPool());
+        context.memoryPool()
+                .getQueue(MemoryPool.Stage.REPLICAS)
+                .addEvictor(() -> eventLoop.execute(this::evictReplica));
     }
 
     /** Answers a validated request whose blocks are compressed, or reports {@code NOT_LEADER}. */
@@ -93,12 +96,26 @@ public final class Shard {
 
     /** Answers a validated read from the store alone. The answer includes every commit acknowledged before the call. */
     public CompletableFuture<Response> readFromStore(Request request) {
-        return new ReplicaWork(queue, role, request, eventLoop, /* trustsStandby= */ false).submit();
+        return readFromReplica(request, /* trustsStandby= */ false);
     }
 
     /** Like {@link #readFromStore}, but a current standby answers for a given version at once, as a leader does. */
     public CompletableFuture<Response> readAsStandby(Request request) {
-        return new ReplicaWork(queue, role, request, eventLoop, /* trustsStandby= */ true).submit();
+        return readFromReplica(request, /* trustsStandby= */ true);
+    }
+
+    /** Constant reads would keep a replica from its eviction, and so the other shards from their takeovers. */
+    private CompletableFuture<Response> readFromReplica(Request request, boolean trustsStandby) {
+        return replica.getMemory().isBlockingReplays()
+                ? CompletableFuture.completedFuture(Failures.newOverloadResponse(
+                        "Other shards wait for the memory that the log of shard " + log.shard() + " occupies"))
+                : new ReplicaWork(queue, role, request, eventLoop, trustsStandby).submit();
+    }
+
+    private void evictReplica() {
+        if (state instanceof LeadershipState.Following && replica.getMemory().getTailBytes() > 0) {
+            replica.tryDiscardTail();
+        }
     }
 
     /** Reads which leader the root names. */
@@ -262,6 +279,7 @@ public final class Shard {
                             if (state instanceof LeadershipState.TakingOver) {
                                 state = new LeadershipState.Following();
                             }
+                            replica.getMemory().setLeading(state.leader() != null);
                         }),
                 result);
         return result;
@@ -396,6 +414,11 @@ public final class Shard {
         }
 
         @Override
+        public long getTailBytes() {
+            return replica.getMemory().getTailBytes();
+        }
+
+        @Override
         public void onStreamRetired() {
             releaseEpoch();
         }
@@ -405,6 +428,7 @@ public final class Shard {
             LeadershipState ended = state;
             state = new LeadershipState.Following();
             recordReplicaUse();
+            replica.getMemory().setLeading(false);
             Optional.ofNullable(ended.leader()).ifPresent(Leader::close);
             listener.onLeadershipLost(id.number());
             if (ended instanceof LeadershipState.Releasing releasing) {

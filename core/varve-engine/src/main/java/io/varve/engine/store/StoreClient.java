@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,11 @@ public final class StoreClient implements AutoCloseable {
     /** Far below the connections of an adapter, so that the log never waits for one behind packs and index files. */
     private static final int MAX_BACKGROUND_REQUEST_COUNT = 128;
 
+    /** A walk reads hundreds of segments at once, and learns the size of each only from its first read. */
+    private static final int MAX_LARGE_FOOTER_BYTES_IN_FLIGHT = 32 << 20;
+
+    private static final int MIN_LARGE_FOOTER_BYTES = 128 << 10;
+
     private final ObjectStore store;
     private final ObjectFormat format;
     private final Environment environment;
@@ -36,6 +42,7 @@ public final class StoreClient implements AutoCloseable {
     private final HedgePolicy hedgePolicy;
     private final RetryPacer retryPacer;
     private final ConcurrencyLimiter backgroundLimiter;
+    private final ConcurrencyLimiter footerLimiter;
     private final DeletePacer deletePacer;
     private final WriteFailures writeFailures;
     private final StoreClock storeClock;
@@ -91,6 +98,9 @@ public final class StoreClient implements AutoCloseable {
         this.backgroundLimiter = shared == null
                 ? new ConcurrencyLimiter(MAX_BACKGROUND_REQUEST_COUNT, eventLoop)
                 : shared.backgroundLimiter;
+        this.footerLimiter = shared == null
+                ? new ConcurrencyLimiter(MAX_LARGE_FOOTER_BYTES_IN_FLIGHT, eventLoop)
+                : shared.footerLimiter;
         this.deletePacer = shared == null ? new DeletePacer(environment.nanoTime()) : shared.deletePacer;
         this.writeFailures = writeFailures;
         this.storeClock = shared == null ? new StoreClock() : shared.storeClock;
@@ -130,12 +140,16 @@ public final class StoreClient implements AutoCloseable {
     /** Like {@link #readFooter}, for a {@code key} that holds a copy of the object {@code originalKey}. */
     public CompletableFuture<Optional<Footer>> readCopyFooter(
             String key, String originalKey, int suffixSize, Priority priority) {
-        return readObject(key, new ByteRange.Suffix(suffixSize), priority, suffix -> {
+        Supplier<CompletableFuture<Optional<CompletableFuture<Optional<Footer>>>>> read =
+                () -> readObject(key, new ByteRange.Suffix(suffixSize), priority, suffix -> {
                     int requiredSize = ObjectFormat.getRequiredSuffixSize(key, suffix);
                     return requiredSize > suffixSize
                             ? readCopyFooter(key, originalKey, requiredSize, priority)
                             : CompletableFuture.completedFuture(Optional.of(format.decodeFooter(originalKey, suffix)));
-                })
+                });
+        return (suffixSize > MIN_LARGE_FOOTER_BYTES
+                        ? footerLimiter.submit(suffixSize, read).whenCompleteAsync((footer, error) -> {}, eventLoop)
+                        : read.get())
                 .thenCompose(footer -> footer.orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
     }
 

@@ -131,15 +131,15 @@ public final class StreamReader {
         }
     }
 
-    /** Reads the sections of {@code epoch} from {@code firstSlot} to before {@code endSlot}. Those slots are durable. */
-    public CompletableFuture<Sections> readSections(int shard, long epoch, long firstSlot, long endSlot) {
+    /**
+     * Reads the sections from {@code firstSlot} to before {@code endSlot}. Those slots are durable. {@code filter} gets the
+     * sections of each segment when it arrives, in any order, so that the others are not kept.
+     */
+    public CompletableFuture<Sections> readSections(Predicate<LogSection> filter, long firstSlot, long endSlot) {
         advanceDurableSlot(endSlot);
         return loadRecord()
-                .thenCompose(ignored -> readBatches(
-                        section -> section.getShard() == shard && section.getEpoch() == epoch,
-                        firstSlot,
-                        endSlot,
-                        new Sections(new ArrayList<>(), false)));
+                .thenCompose(
+                        ignored -> readBatches(filter, firstSlot, endSlot, new Sections(new ArrayList<>(), false)));
     }
 
     private CompletableFuture<Sections> readBatches(
@@ -152,17 +152,18 @@ public final class StreamReader {
         }
         long batchEnd = Math.min(endSlot, nextSlot + MAX_READ_COUNT);
         return Futures.collectResults(LongStream.range(nextSlot, batchEnd)
-                        .mapToObj(slot -> visitSlot(slot, this::readDurableSlot))
+                        .mapToObj(slot -> visitSlot(slot, this::readDurableSlot)
+                                .thenApply(segment -> segment.map(footer -> footer.getSectionsList().stream()
+                                        .filter(filter)
+                                        .toList())))
                         .toList())
                 .thenCompose(segments -> {
-                    int missingIndex = segments.indexOf(Optional.<SegmentFooter>empty());
+                    int missingIndex = segments.indexOf(Optional.<List<LogSection>>empty());
                     if (missingIndex >= 0) {
                         return checkTrimmed(nextSlot + missingIndex)
                                 .thenCompose(ignored -> readBatches(filter, nextSlot, endSlot, earlier));
                     }
-                    segments.forEach(segment -> segment.orElseThrow().getSectionsList().stream()
-                            .filter(filter)
-                            .forEach(earlier.sections()::add));
+                    segments.forEach(segment -> earlier.sections().addAll(segment.orElseThrow()));
                     return readBatches(filter, batchEnd, endSlot, earlier);
                 });
     }

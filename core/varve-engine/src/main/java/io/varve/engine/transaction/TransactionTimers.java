@@ -24,9 +24,13 @@ import java.util.function.LongSupplier;
 public final class TransactionTimers {
     private static final int MAX_TIMERS_PER_STEP = 256;
 
+    /** One page can hold a whole journal, and a scan also reads the pages of neighboring and deleted entries. */
+    private static final int MAX_JOURNAL_PAGE_BYTES_PER_STEP = 8 << 20;
+
     private final StateMachine stateMachine;
     private final LongSupplier graceMillis;
     private final Duration retention;
+    private final RenewalAttempts renewalAttempts;
 
     /** No timer is due before this, so a scan skips the tombstones of earlier ones. */
     private long firstDueMillis;
@@ -34,7 +38,9 @@ public final class TransactionTimers {
     /** Follows what recent steps completed, because a step loads the index pages of every timer that it selects. */
     private int timerLimit = MAX_TIMERS_PER_STEP;
 
-    public TransactionTimers(StateMachine stateMachine, LongSupplier graceMillis, Duration retention) {
+    public TransactionTimers(
+            StateMachine stateMachine, LongSupplier graceMillis, Duration retention, RenewalAttempts renewalAttempts) {
+        this.renewalAttempts = renewalAttempts;
         this.stateMachine = stateMachine;
         this.graceMillis = graceMillis;
         this.retention = retention;
@@ -64,6 +70,7 @@ public final class TransactionTimers {
         private final IndexView view;
         private final long cutoffMillis;
         private int journalBytes;
+        private long journalPageBytes;
         private int completedCount;
         private boolean isTruncated;
 
@@ -93,20 +100,41 @@ public final class TransactionTimers {
 
         private void runTimer(TransactionState transaction) {
             if (!transaction.isOpen()) {
-                cleanUpTransaction(transaction);
-            } else if (transaction.entry.getDeadlineMs() <= cutoffMillis) {
+                cleanUpWithinBudget(transaction);
+                return;
+            }
+            long deadlineMillis = renewalAttempts.computeDeadlineMillis(transaction);
+            if (deadlineMillis <= cutoffMillis) {
                 transaction.closeAs(decision, TransactionDescriptor.State.EXPIRED);
             } else {
-                transaction.moveTimer(decision, transaction.entry.getDeadlineMs());
+                transaction.moveTimer(decision, deadlineMillis);
             }
+        }
+
+        private void cleanUpWithinBudget(TransactionState transaction) {
+            if (journalPageBytes >= MAX_JOURNAL_PAGE_BYTES_PER_STEP) {
+                deferTimer();
+                return;
+            }
+            long earlierBytes = view.getAccessedBytes();
+            try {
+                cleanUpTransaction(transaction);
+            } finally {
+                // A cache miss counts too, because its pages are loading.
+                journalPageBytes += view.getAccessedBytes() - earlierBytes;
+            }
+        }
+
+        private void deferTimer() {
+            isTruncated = true;
+            completedCount--;
         }
 
         private void cleanUpTransaction(TransactionState transaction) {
             Iterator<JournalEntry> entries = Journals.scanEntries(view, transaction.key, 0);
             while (entries.hasNext()) {
                 if (journalBytes >= decision.getStepBytes()) {
-                    isTruncated = true;
-                    completedCount--;
+                    deferTimer();
                     return;
                 }
                 JournalEntry entry = entries.next();

@@ -29,11 +29,12 @@ class MemoryPoolTest {
 
     @Test
     void everyStageKeepsItsEighthWithinTheCapacity() {
-        for (Stage stage : Stage.values()) {
+        List<Stage> stages = List.of(Stage.REQUESTS, Stage.PRIORITY_REQUESTS, Stage.RESPONSES, Stage.MEMORY_TABLES);
+        for (Stage stage : stages) {
             IntStream.range(0, 100).forEach(index -> reserveUntilShed(stage, "flood" + index));
         }
 
-        assertThat(Stage.values())
+        assertThat(stages)
                 .extracting(stage -> pool.getUsedBytes(stage) / MEBIBYTE)
                 .containsExactly(500L, 100L, 100L, 100L);
     }

@@ -3,6 +3,8 @@ package io.varve.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
+import com.google.protobuf.ByteString;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TransactionDescriptor.State;
 import java.time.Duration;
 import java.util.HashSet;
@@ -64,6 +66,41 @@ class LeaseOrderTest {
             results.add(hasWon);
         }
         assertThat(results).containsOnly(true, false);
+    }
+
+    @Test
+    void renewalsThatFailAtAnIndexReadKeepTheLease() {
+        beginTransaction();
+        Request.Builder renewal = transaction.newRenewal();
+        for (int second = 0; second < 40; second++) {
+            leader.execute(transaction.newRenewal());
+            fixture.environment.runFor(Duration.ofSeconds(1));
+        }
+        // Only the index files hold the transaction, and only the log holds the shard clock.
+        long position = leader.shard.getStatus().durablePosition();
+        while (fixture.readRoot().getCheckpoint() < position) {
+            Request.Builder commit = fixture.newCommit();
+            commit.getCommitBuilder()
+                    .getChangesBuilder(0)
+                    .setTable("other")
+                    .setTruncate(true)
+                    .setMetadata(ByteString.copyFrom(new byte[256 << 10]));
+            leader.execute(commit);
+        }
+        leader.execute(fixture.newCommit());
+        leader = fixture.startNode();
+        leader.connection.holdRequests("get .*/index/.*");
+        fixture.environment.await(leader.startTakeover());
+        for (int attempt = 0; attempt < 10; attempt++) {
+            leader.shard.executeAsLeader(renewal.setTimeoutMs(1000).build());
+            fixture.environment.runFor(Duration.ofSeconds(3));
+        }
+        leader.connection.releaseRequests();
+
+        fixture.environment.runFor(Duration.ofSeconds(4));
+        assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.OPEN);
+        fixture.environment.runFor(LEASE);
+        assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.EXPIRED);
     }
 
     @Test

@@ -8,11 +8,13 @@ import java.util.function.Supplier;
 
 /** Runs a bounded number of asynchronous tasks at once, in submission order. Thread-safe. */
 public final class ConcurrencyLimiter {
+    private record WaitingTask(int weight, CompletableFuture<Void> permit) {}
+
     private final int maxRunningCount;
     private final EventLoop eventLoop;
 
     @GuardedBy("this")
-    private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+    private final Queue<WaitingTask> waitingTasks = new ArrayDeque<>();
 
     @GuardedBy("this")
     private int runningCount;
@@ -24,9 +26,15 @@ public final class ConcurrencyLimiter {
     }
 
     public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
-        CompletableFuture<T> result = acquirePermit().thenCompose(ignored -> task.get());
+        return submit(1, task);
+    }
+
+    /** Submits a task that counts as {@code taskCount} tasks. If that exceeds the limit, it runs alone. */
+    public <T> CompletableFuture<T> submit(int taskCount, Supplier<CompletableFuture<T>> task) {
+        int weight = Math.min(taskCount, maxRunningCount);
+        CompletableFuture<T> result = acquirePermit(weight).thenCompose(ignored -> task.get());
         // A caller that cancels its copy must not release the permit of a running task.
-        result.whenComplete((value, error) -> releasePermit());
+        result.whenComplete((value, error) -> releasePermit(weight));
         return result.copy();
     }
 
@@ -34,21 +42,22 @@ public final class ConcurrencyLimiter {
         return waitingTasks.size();
     }
 
-    private synchronized CompletableFuture<Void> acquirePermit() {
-        if (runningCount < maxRunningCount) {
-            runningCount++;
+    private synchronized CompletableFuture<Void> acquirePermit(int weight) {
+        if (waitingTasks.isEmpty() && weight <= maxRunningCount - runningCount) {
+            runningCount += weight;
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> permit = new CompletableFuture<>();
-        waitingTasks.add(() -> permit.complete(null));
+        waitingTasks.add(new WaitingTask(weight, permit));
         return permit;
     }
 
-    private synchronized void releasePermit() {
-        if (waitingTasks.isEmpty()) {
-            runningCount--;
-        } else {
-            eventLoop.execute(waitingTasks.remove());
+    private synchronized void releasePermit(int weight) {
+        runningCount -= weight;
+        while (!waitingTasks.isEmpty() && waitingTasks.element().weight() <= maxRunningCount - runningCount) {
+            WaitingTask next = waitingTasks.remove();
+            runningCount += next.weight();
+            eventLoop.execute(() -> next.permit().complete(null));
         }
     }
 }
