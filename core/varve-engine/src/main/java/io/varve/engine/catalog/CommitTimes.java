@@ -65,6 +65,16 @@ final class CommitTimes {
                 : searchVersions(view, name, low, version, isOld);
     }
 
+    /** Like {@link #findVersion}, by the shard clock. A version without a reading of that clock is as old as the shard. */
+    static long findVersionByShardClock(IndexView view, String name, DatabaseEntry head, long shardTimeMillis) {
+        return searchVersions(
+                view,
+                name,
+                Retention.getHorizon(head) - 1,
+                head.getVersion() + 1,
+                header -> header.getShardTimeMs() <= shardTimeMillis);
+    }
+
     private static long getMaxTimeMillis(ManifestHeader header) {
         long issueTimeMillis = header.getRequestId().isEmpty()
                 ? 0

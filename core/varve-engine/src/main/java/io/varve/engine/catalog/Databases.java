@@ -189,7 +189,7 @@ public final class Databases {
                 .setRequestId(request.getRequestId())
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setLogPosition(decision.getLogPosition());
-        Versions.putManifest(decision.getBatch(), request.getDatabase(), manifest.build());
+        Versions.putNewManifest(decision, request.getDatabase(), manifest.build());
         return newReceipt(request, database.getVersion(), timeMillis);
     }
 

@@ -9,6 +9,7 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
+import io.varve.engine.state.ShardCounter;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.Request;
 import java.util.Optional;
@@ -54,11 +55,25 @@ public record RetentionPass(long startMillis, long endMillis) {
                         .setClientTimeMs(decision.getWallTime().nodeMillis())
                         .setExpireVersions(ExpireVersions.newBuilder().setMinAgeMs(policy.getRetentionMs()))
                         .build();
-                Expiry.expireVersions(decision, expiry, minBaseVersions.apply(name));
+                long maxHorizon = Math.min(
+                        minBaseVersions.apply(name).orElse(database.getVersion()),
+                        findMaxHorizon(decision, name, database, policy));
+                Expiry.expireVersions(decision, expiry, OptionalLong.of(maxHorizon));
                 hasExpired = true;
             }
         }
         return Optional.empty();
+    }
+
+    /** R15: without the store's clock, only the shard clock can confirm the age that this node's clock shows. */
+    private static long findMaxHorizon(Decision decision, String name, DatabaseEntry database, PolicyEntry policy) {
+        if (decision.getWallTime().hasStoreClock()) {
+            return database.getVersion();
+        }
+        // The next leader would otherwise continue from the last write of an idle shard.
+        ShardCounter.CLOCK.set(decision.getBatch(), decision.getShardTimeMillis());
+        return CommitTimes.findVersionByShardClock(
+                decision.getView(), name, database, decision.getShardTimeMillis() - policy.getRetentionMs());
     }
 
     /** A database is due once in each period, at a phase that depends on its name, and after a change of its retention. */

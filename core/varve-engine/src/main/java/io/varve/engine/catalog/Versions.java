@@ -11,6 +11,7 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
 import io.varve.engine.state.CatalogRecords;
+import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
@@ -78,6 +79,17 @@ public final class Versions {
 
     static void putManifest(WriteBatch batch, String name, Manifest manifest) {
         MANIFESTS.put(batch, encodeKey(name, manifest.getVersion()), manifest);
+    }
+
+    /** Stores the manifest of the version that {@code decision} creates. */
+    static void putNewManifest(Decision decision, String name, Manifest manifest) {
+        ManifestRecord record = CatalogRecords.toRecord(manifest);
+        if (!decision.getWallTime().hasStoreClock()) {
+            record = record.toBuilder()
+                    .setShardTimeMs(decision.getShardTimeMillis())
+                    .build();
+        }
+        decision.getBatch().put(Family.MANIFESTS, encodeKey(name, manifest.getVersion()), record);
     }
 
     /** Returns the entry of a database, and makes the answer of the query depend on its latest state. */

@@ -73,7 +73,7 @@ final class WallClock {
         // The store's lower bound, so that a read as of the present includes the commit.
         long millis = isNodeCorrect ? nodeMillis : minStoreMillis;
         previousOffsetMillis = millis - monotonicMillis;
-        return new WallTime(millis, isConfirmed, nodeMillis, storeMillis);
+        return new WallTime(millis, isConfirmed, nodeMillis, storeMillis, true);
     }
 
     /** This takes precedence over the client, which may share the node's host and so its clock. */
@@ -88,11 +88,12 @@ final class WallClock {
         boolean isNodeConfirmed = agreesWith(clientMillis, nodeMillis, continuedMillis);
         if (isNodeConfirmed || isNear(nodeMillis, continuedMillis)) {
             previousOffsetMillis = nodeMillis - monotonicMillis;
-            return new WallTime(nodeMillis, isNodeConfirmed, nodeMillis, nodeMillis);
+            return new WallTime(nodeMillis, isNodeConfirmed, nodeMillis, nodeMillis, false);
         }
         // Only a client can tell whether the jump was an error or a correction.
         boolean isJumpWrong = agreesWith(clientMillis, continuedMillis, nodeMillis);
-        return new WallTime(isJumpWrong ? continuedMillis : nodeMillis, isJumpWrong, nodeMillis, continuedMillis);
+        return new WallTime(
+                isJumpWrong ? continuedMillis : nodeMillis, isJumpWrong, nodeMillis, continuedMillis, false);
     }
 
     private static boolean agreesWith(OptionalLong clientMillis, long millis, long otherMillis) {

@@ -9,8 +9,9 @@ import java.time.Duration;
  * @param isConfirmed whether two independent clocks agree on {@code millis}
  * @param nodeMillis the clock of this process
  * @param referenceMillis the store's clock or, if it has none, an earlier time advanced by the monotonic clock
+ * @param hasStoreClock whether {@code referenceMillis} is independent of this host
  */
-public record WallTime(long millis, boolean isConfirmed, long nodeMillis, long referenceMillis) {
+public record WallTime(long millis, boolean isConfirmed, long nodeMillis, long referenceMillis, boolean hasStoreClock) {
     /** Clocks that differ by at most this much agree. */
     public static final long TOLERANCE_MILLIS = 1000;
 

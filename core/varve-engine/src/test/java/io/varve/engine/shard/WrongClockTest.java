@@ -7,8 +7,10 @@ import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.SetPolicy;
 import io.varve.storage.WriteResult;
 import io.varve.testkit.ProcessEnvironment;
 import io.varve.testkit.VirtualEnvironment;
@@ -150,6 +152,31 @@ class WrongClockTest {
         environment.runFor(Duration.ofMinutes(15));
 
         assertThat(leader.execute(commit).getReplayed()).isTrue();
+    }
+
+    @Test
+    void policyWaitsForShardClockIfStoreHasNoClock() {
+        startLeader(false);
+        createDatabase();
+        leader.execute(newRequest()
+                .setSetPolicy(SetPolicy.newBuilder()
+                        .setSettings(PolicySettings.newBuilder()
+                                .setRetentionMs(Duration.ofHours(1).toMillis()))));
+        commitAndVerifyTime();
+        Request.Builder read =
+                newRequest().setGetSnapshot(GetSnapshot.newBuilder().setVersion(0));
+        setError(Clock.NODE, Duration.ofHours(2));
+        setError(Clock.CLIENT, Duration.ofHours(2));
+
+        startLeader(false);
+        leader.execute(newCommit());
+        environment.runFor(Duration.ofMinutes(50));
+        assertThat(leader.execute(read).hasSnapshot()).isTrue();
+
+        // The idle time of the previous leader counts.
+        startLeader(false);
+        environment.runFor(Duration.ofMinutes(25));
+        assertThat(leader.execute(read).hasSnapshot()).isFalse();
     }
 
     private void startLeader(boolean hasStoreClock) {
