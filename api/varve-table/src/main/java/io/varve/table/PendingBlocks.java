@@ -6,9 +6,10 @@ import io.varve.client.Job;
 import io.varve.client.Savepoint;
 import io.varve.client.Transaction;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,19 @@ final class PendingBlocks implements AutoCloseable {
     /** Holds the copy of one full block beside a small upsert. */
     private static final int MAX_UNSTAGED_BYTES = 4 << 20;
 
-    private record TableBlock(String table, EncodedBlock block, boolean isCopy) {}
+    /** {@code copyIndex} counts the earlier copies, and is -1 for a block of new rows. */
+    private record TableBlock(String table, EncodedBlock block, int copyIndex) {}
+
+    private record Copy(String table, int rowCount) {}
 
     private final Database database;
     private final List<TableBlock> unstagedBlocks = new ArrayList<>();
-    private final Map<String, Long> copiedRowCounts = new HashMap<>();
+    private final List<Copy> copies = new ArrayList<>();
+    private final BitSet markedCopyIndexes = new BitSet();
+    /** The state of the transaction before the copy at each marked index. */
+    private final NavigableMap<Integer, Savepoint> savepoints = new TreeMap<>();
+
     private @Nullable Transaction transaction;
-    private @Nullable Savepoint beforeCopies;
 
     PendingBlocks(Job job) {
         database = job.getDatabase();
@@ -36,26 +43,37 @@ final class PendingBlocks implements AutoCloseable {
     }
 
     void addNewBlock(String table, EncodedBlock block) {
-        addBlock(new TableBlock(table, block, false));
+        addBlock(new TableBlock(table, block, -1));
     }
 
     void addCopy(String table, EncodedBlock block) {
-        addBlock(new TableBlock(table, block, true));
-        copiedRowCounts.merge(
-                table, (long) BlockStatistics.parseMetadata(block.metadata).rowCount(), Long::sum);
+        addBlock(new TableBlock(table, block, copies.size()));
+        copies.add(new Copy(table, BlockStatistics.parseMetadata(block.metadata).rowCount()));
     }
 
     /** Returns the number of rows in the copies that the commit adds to {@code table}. */
     long getCopiedRowCount(String table) {
-        return copiedRowCounts.getOrDefault(table, 0L);
+        return copies.stream()
+                .filter(copy -> copy.table().equals(table))
+                .mapToLong(Copy::rowCount)
+                .sum();
     }
 
-    void discardCopies() {
-        unstagedBlocks.removeIf(TableBlock::isCopy);
-        if (transaction != null && beforeCopies != null) {
-            transaction.rollbackTo(beforeCopies);
+    /** Returns the index of the next copy, for {@link #discardCopies}. */
+    int markCopyIndex() {
+        markedCopyIndexes.set(copies.size());
+        return copies.size();
+    }
+
+    /** Discards the copies from the marked {@code firstIndex} on. */
+    void discardCopies(int firstIndex) {
+        Savepoint savepoint = savepoints.get(firstIndex);
+        if (transaction != null && savepoint != null) {
+            transaction.rollbackTo(savepoint);
         }
-        copiedRowCounts.clear();
+        unstagedBlocks.removeIf(entry -> entry.copyIndex() >= firstIndex);
+        savepoints.tailMap(firstIndex).clear();
+        copies.subList(firstIndex, copies.size()).clear();
     }
 
     CommitBuilder newCommit() {
@@ -89,8 +107,8 @@ final class PendingBlocks implements AutoCloseable {
             transaction = database.beginTransaction();
         }
         for (TableBlock entry : unstagedBlocks) {
-            if (entry.isCopy() && beforeCopies == null) {
-                beforeCopies = transaction.createSavepoint();
+            if (entry.copyIndex() >= 0 && markedCopyIndexes.get(entry.copyIndex())) {
+                savepoints.put(entry.copyIndex(), transaction.createSavepoint());
             }
             transaction.stageImmutableBlock(
                     entry.table(),

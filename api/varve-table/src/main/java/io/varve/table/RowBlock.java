@@ -65,9 +65,9 @@ public final class RowBlock {
         return decodeRows(columns, allocator, column -> column.type().isNested());
     }
 
-    /** Returns all columns of the table, with a {@link NullVector} for each that the block lacks. */
-    VectorSchemaRoot readStoredRows(BufferAllocator allocator) {
-        return decodeRows(schema.schema().columns(), allocator, column -> true);
+    /** Like {@link #readRows}, but any column that the block lacks is a {@link NullVector}, which takes no memory. */
+    public VectorSchemaRoot readStoredRows(List<Column> columns, BufferAllocator allocator) {
+        return decodeRows(columns, allocator, column -> true);
     }
 
     /** Waits until a read needs no more I/O. */

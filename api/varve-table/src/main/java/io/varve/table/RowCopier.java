@@ -33,7 +33,8 @@ final class RowCopier implements AutoCloseable {
     void copyRowsExcept(RowBlock block, BitSet omittedRows, Consumer<VectorSchemaRoot> check) {
         block.awaitFetch();
         runComputation(() -> {
-            try (VectorSchemaRoot rows = block.readStoredRows(allocator)) {
+            try (VectorSchemaRoot rows =
+                    block.readStoredRows(block.getTableSchema().columns(), allocator)) {
                 check.accept(rows);
                 writeRows(rows, selectColumns(rows, block.getInfo().getUncompressedSize()), omittedRows);
             }

@@ -2,145 +2,155 @@ package io.varve.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.varve.client.BlockInfo;
 import io.varve.client.ChangeFeed;
 import io.varve.client.Database;
 import io.varve.client.VersionInfo;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the rows of a delete: those of the version that its first attempt read. A later attempt reads a newer version,
- * in which a compaction may have merged them with newer rows. It tells these apart by value, which is exact because
- * equal rows are interchangeable.
+ * Selects the rows of a delete: the matching rows of the version that its first attempt read. It follows them through each
+ * later commit that replaces their blocks, by value, which is exact because equal rows are interchangeable.
  */
 final class RowSelector {
     private final Database database;
     private final TableEdit edit;
+    private final RowHashes hashes = new RowHashes();
+    /** The blocks of the first attempt's version that may have a matching row. */
+    private final Set<Long> originalBlockIds = new HashSet<>();
+    /** The indexes of the selected rows in later blocks, by block id. */
+    private final Map<Long, BitSet> copiedRows = new HashMap<>();
 
-    private final Set<Long> newBlockIds = new HashSet<>();
-    // The matching rows of the new blocks that have been rewritten, and those that this attempt has not seen yet.
-    private final Multiset<Object> mergedRows = HashMultiset.create();
-    private Multiset<Object> unseenRows = HashMultiset.create();
-    private final List<TableSchema> mergedSchemas = new ArrayList<>();
     private @Nullable TableSnapshot table;
+
+    /** A multiset of 12 bytes for each element, because a commit may move millions of selected rows. */
+    private static final class HashCounts {
+        private final long[] sortedHashes;
+        private final int[] counts;
+
+        HashCounts(LongStream hashes) {
+            sortedHashes = hashes.sorted().toArray();
+            counts = new int[sortedHashes.length];
+            for (long hash : sortedHashes) {
+                // Among equal elements, every search finds the same one.
+                counts[Arrays.binarySearch(sortedHashes, hash)]++;
+            }
+        }
+
+        boolean removeHash(long hash) {
+            int index = Arrays.binarySearch(sortedHashes, hash);
+            return index >= 0 && counts[index]-- > 0;
+        }
+    }
 
     RowSelector(Database database, TableEdit edit) {
         this.database = database;
         this.edit = edit;
     }
 
-    void beginAttempt(TableSnapshot latest) {
-        if (table != null) {
-            // Rows are compared by column name and value, and the matcher reads the first attempt's columns.
+    /** {@code candidates} are the blocks of {@code latest} whose bounds allow a matching row. */
+    void beginAttempt(TableSnapshot latest, List<BlockInfo> candidates) {
+        if (table == null) {
+            candidates.forEach(block -> originalBlockIds.add(block.getId()));
+        } else {
+            // The matcher reads the first attempt's columns.
             latest.checkColumns(table.getSchema());
             latest.checkStoredColumns(table.getSchema(), table.mapToStoredColumns(table.getSchema()));
             // A feed fails on an expired version, which a listing would omit.
             ChangeFeed feed = database.watch(table.getVersion());
             for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < latest.getVersion(); ) {
-                recordVersion(latest.getName(), versions.next());
+                recordVersion(versions.next());
             }
         }
-        // Rows are comparable only while their columns keep their names and types.
-        mergedSchemas.forEach(latest::checkColumns);
         table = latest;
-        unseenRows = HashMultiset.create(mergedRows);
     }
 
-    /** Returns whether all rows of {@code block} were written after the first attempt began. */
-    boolean isNew(BlockInfo block) {
-        return newBlockIds.contains(block.getId());
+    boolean maySelectRows(long blockId) {
+        return originalBlockIds.contains(blockId) || copiedRows.containsKey(blockId);
     }
 
     /** Returns the indexes of the rows of {@code block} to delete. */
     BitSet selectRows(RowBlock block) {
-        BitSet matches = edit.matchFilters(block);
-        BitSet selected = (BitSet) matches.clone();
-        if (!unseenRows.isEmpty()) {
-            forEachRow(
-                    requireNonNull(table),
-                    block,
-                    matches,
-                    (row, index) -> selected.set(index, !unseenRows.remove(row)));
+        long blockId = block.getInfo().getId();
+        if (!originalBlockIds.contains(blockId)) {
+            return (BitSet) copiedRows.getOrDefault(blockId, new BitSet()).clone();
         }
-        return selected;
+        BitSet matches = edit.matchFilters(block);
+        if (matches.isEmpty()) {
+            originalBlockIds.remove(blockId);
+        }
+        return matches;
     }
 
-    private void recordVersion(String name, VersionInfo version) {
+    private void recordVersion(VersionInfo version) {
         if (version.restoredVersion().isPresent()) {
-            throw new TableException(
-                    "Version %d restored the database while rows of table '%s' were being deleted; nothing was deleted"
-                            .formatted(version.version(), name));
+            throw describeConflict(version.version(), "restored the database");
         }
-        for (VersionInfo.Change change :
-                Iterables.filter(version.changes(), change -> change.table().equals(name))) {
-            LongStream.range(
-                            0,
-                            change.removedBlockIds().isEmpty() ? change.addedBlockCount() : change.insertedBlockCount())
-                    .forEach(index -> newBlockIds.add(change.firstBlockId() + index));
-            Set<Long> mergedIds = change.removedBlockIds().stream()
-                    .filter(newBlockIds::contains)
-                    .collect(Collectors.toSet());
-            if (!mergedIds.isEmpty()) {
-                TableSnapshot before = TableSnapshot.open(database.getSnapshot(version.version() - 1), name)
-                        .withNamesOf(requireNonNull(table));
-                mergedSchemas.add(before.getSchema());
-                before.readBlocks(Iterables.filter(
-                                edit.listCandidates(before), block -> mergedIds.contains(block.getId())))
-                        .forEach(block -> forEachRow(
-                                before, block, edit.matchFilters(block), (row, index) -> mergedRows.add(row)));
+        for (VersionInfo.Change change : version.changes()) {
+            if (change.table().equals(edit.getName())
+                    && change.addedBlockCount() > change.insertedBlockCount()
+                    && change.removedBlockIds().stream().anyMatch(this::maySelectRows)) {
+                findCopiedRows(version.version(), change);
             }
         }
     }
 
-    /** A row is a map of its non-null values, so that it stays equal when a column is added. */
-    private static void forEachRow(
-            TableSnapshot table, RowBlock block, BitSet indexes, ObjIntConsumer<Object> consumer) {
-        try (BufferAllocator allocator = new RootAllocator();
-                VectorSchemaRoot rows = block.readSparseRows(table.getSchema().columns(), allocator)) {
-            indexes.stream().forEach(index -> {
-                Map<String, Object> row = new HashMap<>();
-                for (FieldVector vector : rows.getFieldVectors()) {
-                    if (!vector.isNull(index)) {
-                        row.put(vector.getName(), toEquatableValue(vector.getObject(index)));
-                    }
+    /** Any client may replace blocks, so a row of an added block is a copy only if a removed block had it. */
+    private void findCopiedRows(long version, VersionInfo.Change change) {
+        TableSnapshot before = openVersion(version - 1);
+        TableSnapshot after = openVersion(version);
+        if (!Arrays.equals(before.getMetadata(), after.getMetadata())) {
+            throw describeConflict(version, "replaced blocks together with the schema");
+        }
+        Multiset<HashValue128> newerRows = HashMultiset.create();
+        LongStream.Builder selectedHashes = LongStream.builder();
+        for (RowBlock block : readCandidates(before, Set.copyOf(change.removedBlockIds())::contains)) {
+            BitSet selected = selectRows(block);
+            hashes.hashRows(block, selected, (hash, index) -> selectedHashes.add(hash.getAsLong()));
+            if (!originalBlockIds.contains(block.getInfo().getId())) {
+                BitSet newer = edit.matchFilters(block);
+                newer.andNot(selected);
+                hashes.hashRows(block, newer, (hash, index) -> newerRows.add(hash));
+            }
+        }
+        HashCounts selectedRows = new HashCounts(selectedHashes.build());
+        long firstCopyId = change.firstBlockId() + change.insertedBlockCount();
+        for (RowBlock block : readCandidates(after, blockId -> blockId >= firstCopyId)) {
+            hashes.hashRows(block, edit.matchFilters(block), (hash, index) -> {
+                // If another delete removed some of several equal rows, it removed the older ones.
+                if (!newerRows.remove(hash) && selectedRows.removeHash(hash.getAsLong())) {
+                    copiedRows
+                            .computeIfAbsent(block.getInfo().getId(), blockId -> new BitSet())
+                            .set(index);
                 }
-                consumer.accept(row, index);
             });
         }
     }
 
-    /** Replaces byte arrays, which are equal only to themselves. */
-    private static Object toEquatableValue(@Nullable Object value) {
-        if (value instanceof byte[] bytes) {
-            return ByteBuffer.wrap(bytes);
-        }
-        if (value instanceof List<?> list) {
-            return list.stream().map(RowSelector::toEquatableValue).toList();
-        }
-        if (value instanceof Map<?, ?> map) {
-            return Map.copyOf(Maps.transformValues(map, RowSelector::toEquatableValue));
-        }
-        return Optional.ofNullable(value);
+    private TableSnapshot openVersion(long version) {
+        return TableSnapshot.open(database.getSnapshot(version), edit.getName()).withNamesOf(requireNonNull(table));
+    }
+
+    private Iterable<RowBlock> readCandidates(TableSnapshot source, LongPredicate isRead) {
+        return source.readBlocks(Iterables.filter(edit.listCandidates(source), block -> isRead.test(block.getId())));
+    }
+
+    private TableException describeConflict(long version, String action) {
+        return new TableException("Version %d %s while rows of table '%s' were being deleted; nothing was deleted"
+                .formatted(version, action, edit.getName()));
     }
 }

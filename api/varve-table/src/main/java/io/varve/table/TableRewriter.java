@@ -22,24 +22,54 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
- * Finds the blocks that a transaction removes, and copies the rows that it keeps. After a conflict it continues with the
- * blocks that it has not seen, unless a block that it removes is gone. After a failed scan it starts again.
+ * Finds the blocks that a transaction removes, and copies the rows that it keeps. After a conflict it keeps its work up to the
+ * first {@link Segment} of which a block is gone, so that a long rewrite can finish beside the compaction of new blocks.
  */
 final class TableRewriter {
     private static final int PARALLEL_BLOCK_COUNT = 8;
 
     /** Above this size of the candidate blocks, an upsert first fetches their key columns alone. */
     private static final long MAX_SPECULATIVE_BYTES = 8 << 20;
+    /** For one table and attempt. Each segment ends with a block that is not full. */
+    private static final int MAX_SEGMENT_COUNT = 16;
 
     /** The work on one table so far. */
     private static final class Progress {
         final byte[] metadata;
         final Set<Long> seenBlockIds = new HashSet<>();
-        final List<Long> removedBlockIds = new ArrayList<>();
-        long deletedRowCount;
+        /** The number of deleted rows, by the id of each removed block. */
+        final Map<Long, Integer> removedBlocks = new LinkedHashMap<>();
 
         Progress(byte[] metadata) {
             this.metadata = metadata;
+        }
+
+        long countDeletedRows() {
+            return removedBlocks.values().stream().mapToLong(Integer::longValue).sum();
+        }
+
+        void forgetBlock(long blockId) {
+            seenBlockIds.remove(blockId);
+            removedBlocks.remove(blockId);
+        }
+    }
+
+    /** Consecutive blocks of one table, whose copies have no rows of other blocks. */
+    private static final class Segment {
+        final TableEdit edit;
+        final List<BlockInfo> sources;
+        /** The rows that an upsert replaces, by block id, as far as they are known. */
+        final Map<Long, BitSet> keyMatches;
+
+        final List<Long> copiedBlockIds = new ArrayList<>();
+        int firstCopyIndex;
+        /** A failed scan loses the rows that it has not encoded yet. */
+        boolean isComplete;
+
+        Segment(TableEdit edit, List<BlockInfo> sources, Map<Long, BitSet> keyMatches) {
+            this.edit = edit;
+            this.sources = sources;
+            this.keyMatches = keyMatches;
         }
     }
 
@@ -48,8 +78,9 @@ final class TableRewriter {
     private final Map<TableEdit, RowSelector> selectors = new HashMap<>();
     private final Map<TableEdit, MergePlan> mergePlans = new HashMap<>();
 
-    /** Empty unless the latest scan completed, because a failed one loses the rows that it has not encoded yet. */
-    private Map<TableEdit, Progress> progressByEdit = Map.of();
+    private final Map<TableEdit, Progress> progressByEdit = new HashMap<>();
+    /** In the order of their copies. */
+    private final List<Segment> segments = new ArrayList<>();
 
     private int maxMergedBlockCount = Table.MAX_MERGED_BLOCKS;
     private long maxMergedBytes = Long.MAX_VALUE;
@@ -73,13 +104,13 @@ final class TableRewriter {
 
     long getDeletedRowCount() {
         return progressByEdit.values().stream()
-                .mapToLong(progress -> progress.deletedRowCount)
+                .mapToLong(Progress::countDeletedRows)
                 .sum();
     }
 
     List<Long> getRemovedBlockIds(TableEdit edit) {
         Progress progress = progressByEdit.get(edit);
-        return progress == null ? List.of() : progress.removedBlockIds;
+        return progress == null ? List.of() : List.copyOf(progress.removedBlocks.keySet());
     }
 
     /** Applies {@code edits} to their bases. With {@code keepsNewRows}, only rows of the first call's bases are deleted. */
@@ -99,34 +130,35 @@ final class TableRewriter {
                 mergedTableCount += merged.isEmpty() ? 0 : 1;
                 candidates.put(edit, merged);
             } else if (base != null && edit.selectsRows()) {
+                List<BlockInfo> listed = edit.listCandidates(base);
                 if (keepsNewRows) {
                     selectors
                             .computeIfAbsent(edit, key -> new RowSelector(database, edit))
-                            .beginAttempt(base);
+                            .beginAttempt(base, listed);
                 }
-                candidates.put(edit, edit.listCandidates(base));
+                candidates.put(edit, listed);
             }
         }
-        // A selector counts rows across all blocks, so it must see each of them again.
-        boolean continues = !keepsNewRows
-                && candidates.entrySet().stream().allMatch(entry -> canContinue(entry.getKey(), entry.getValue()));
-        Map<TableEdit, Progress> scanned = new HashMap<>(continues ? progressByEdit : Map.of());
-        progressByEdit = Map.of();
-        if (scanned.isEmpty()) {
-            blocks.discardCopies();
-        }
+        discardStaleWork(candidates);
+        // The newest blocks of each table are the likeliest to be compacted, so they come last.
+        List<Segment> lastSegments = new ArrayList<>();
         candidates.forEach((edit, editCandidates) -> {
-            Progress progress = scanned.computeIfAbsent(
-                    edit, key -> new Progress(requireNonNull(edit.getBase()).getMetadata()));
-            rewriteBlocks(edit, editCandidates, progress);
-            verifyRowCounts(edit, editCandidates, progress);
+            List<Segment> planned = planSegments(edit, editCandidates);
+            planned.subList(0, planned.size() - 1).forEach(this::rewriteSegment);
+            lastSegments.add(Iterables.getLast(planned));
         });
-        progressByEdit = scanned;
+        lastSegments.forEach(this::rewriteSegment);
+        candidates.forEach((edit, editCandidates) -> verifyRowCounts(edit, editCandidates, getProgress(edit)));
+    }
+
+    private Progress getProgress(TableEdit edit) {
+        return progressByEdit.computeIfAbsent(
+                edit, key -> new Progress(requireNonNull(edit.getBase()).getMetadata()));
     }
 
     /** Proves from the metadata of the removed and the added blocks that each removed row was copied or selected. */
     private void verifyRowCounts(TableEdit edit, List<BlockInfo> candidates, Progress progress) {
-        Set<Long> removedIds = Set.copyOf(progress.removedBlockIds);
+        Set<Long> removedIds = progress.removedBlocks.keySet();
         long removedRowCount = 0;
         for (BlockInfo block : candidates) {
             verify(
@@ -139,36 +171,53 @@ final class TableRewriter {
                         BlockStatistics.ofBlock(edit.getName(), block).rowCount();
             }
         }
+        long deletedRowCount = progress.countDeletedRows();
         long copiedRowCount = blocks.getCopiedRowCount(edit.getName());
         verify(
-                removedRowCount == copiedRowCount + progress.deletedRowCount
-                        && (edit.selectsRows() || progress.deletedRowCount == 0),
+                removedRowCount == copiedRowCount + deletedRowCount && (edit.selectsRows() || deletedRowCount == 0),
                 "The rewrite of table '%s' removes %s rows, but copied %s and deleted %s",
                 edit.getName(),
                 removedRowCount,
                 copiedRowCount,
-                progress.deletedRowCount);
+                deletedRowCount);
     }
 
-    private boolean canContinue(TableEdit edit, List<BlockInfo> candidates) {
-        Progress progress = progressByEdit.get(edit);
-        return progress == null
-                || (Arrays.equals(
-                                progress.metadata,
-                                requireNonNull(edit.getBase()).getMetadata())
-                        && candidates.stream()
-                                .map(BlockInfo::getId)
-                                .collect(Collectors.toSet())
-                                .containsAll(progress.removedBlockIds));
+    /** Forgets the work on blocks that are no longer {@code candidates}, and on tables whose schema has changed. */
+    private void discardStaleWork(Map<TableEdit, List<BlockInfo>> candidates) {
+        progressByEdit
+                .entrySet()
+                .removeIf(entry -> !Arrays.equals(
+                        entry.getValue().metadata,
+                        requireNonNull(entry.getKey().getBase()).getMetadata()));
+        candidates.forEach((edit, editCandidates) -> {
+            Set<Long> blockIds = editCandidates.stream().map(BlockInfo::getId).collect(Collectors.toSet());
+            getProgress(edit).seenBlockIds.retainAll(blockIds);
+            getProgress(edit).removedBlocks.keySet().retainAll(blockIds);
+        });
+        int firstStaleIndex = Iterables.indexOf(
+                segments,
+                segment -> !segment.isComplete
+                        || !getProgress(segment.edit).removedBlocks.keySet().containsAll(segment.copiedBlockIds));
+        if (firstStaleIndex >= 0) {
+            // A transaction can discard only its last blocks.
+            List<Segment> discarded = segments.subList(firstStaleIndex, segments.size());
+            blocks.discardCopies(discarded.get(0).firstCopyIndex);
+            discarded.forEach(segment -> segment.copiedBlockIds.forEach(getProgress(segment.edit)::forgetBlock));
+            discarded.clear();
+        }
     }
 
-    private void rewriteBlocks(TableEdit edit, List<BlockInfo> candidates, Progress progress) {
+    /** Returns at least one segment, with the {@code candidates} that must still be read. */
+    private List<Segment> planSegments(TableEdit edit, List<BlockInfo> candidates) {
+        Progress progress = getProgress(edit);
         TableSnapshot base = requireNonNull(edit.getBase());
         TableSchema schema = base.getSchema();
         RowSelector selector = selectors.get(edit);
         UpsertKeys keys = edit.getKeys();
         if (selector != null) {
-            candidates.stream().filter(selector::isNew).forEach(block -> progress.seenBlockIds.add(block.getId()));
+            candidates.stream()
+                    .filter(block -> !selector.maySelectRows(block.getId()))
+                    .forEach(block -> progress.seenBlockIds.add(block.getId()));
         }
         List<BlockInfo> unseen = candidates.stream()
                 .filter(block -> !progress.seenBlockIds.contains(block.getId()))
@@ -182,34 +231,70 @@ final class TableRewriter {
                     && writesAllColumns
                     && matches.cardinality()
                             == BlockStatistics.ofBlock(base.getName(), block).rowCount()) {
-                progress.removedBlockIds.add(block.getId());
-                progress.deletedRowCount += matches.cardinality();
+                progress.removedBlocks.put(block.getId(), matches.cardinality());
             } else if (matches == null || !matches.isEmpty()) {
                 needed.add(block);
                 continue;
             }
             progress.seenBlockIds.add(block.getId());
         }
+        return splitBeforeSmallBlocks(needed).stream()
+                .map(sources -> new Segment(edit, sources, keyMatches))
+                .toList();
+    }
+
+    /** A compaction removes only small blocks, so the copies of the large ones before them stay valid. */
+    private static List<List<BlockInfo>> splitBeforeSmallBlocks(List<BlockInfo> sources) {
+        long minBytes = Math.max(
+                2L * BlockBuilder.TARGET_BYTES,
+                sources.stream().mapToLong(BlockInfo::getUncompressedSize).sum() / MAX_SEGMENT_COUNT);
+        List<List<BlockInfo>> parts = new ArrayList<>();
+        int start = 0;
+        long byteCount = 0;
+        for (int index = 0; index < sources.size(); index++) {
+            if (byteCount >= minBytes && isSmall(sources.get(index)) && !isSmall(sources.get(index - 1))) {
+                parts.add(sources.subList(start, index));
+                start = index;
+                byteCount = 0;
+            }
+            byteCount += sources.get(index).getUncompressedSize();
+        }
+        parts.add(sources.subList(start, sources.size()));
+        return parts;
+    }
+
+    private static boolean isSmall(BlockInfo block) {
+        return block.getUncompressedSize() < BlockBuilder.TARGET_BYTES / 2;
+    }
+
+    private void rewriteSegment(Segment segment) {
+        TableEdit edit = segment.edit;
+        TableSnapshot base = requireNonNull(edit.getBase());
+        Progress progress = getProgress(edit);
+        RowSelector selector = selectors.get(edit);
+        UpsertKeys keys = edit.getKeys();
+        segment.firstCopyIndex = blocks.markCopyIndex();
+        segments.add(segment);
         // The fetched blocks, and about as many bytes of staged copies.
         long storedBytes =
-                2 * needed.stream().mapToLong(BlockInfo::getStoredSize).sum();
+                2 * segment.sources.stream().mapToLong(BlockInfo::getStoredSize).sum();
         WorkMeter.reserveBytes(storedBytes);
         MergePlan plan = mergePlans.get(edit);
         try (RowCopier copier = new RowCopier(
                 base, plan != null && plan.addsAllColumns(), block -> blocks.addCopy(base.getName(), block))) {
-            for (RowBlock block : base.readBlocks(needed)) {
+            for (RowBlock block : base.readBlocks(segment.sources)) {
                 BitSet deleted = selector == null ? edit.matchFilters(block) : selector.selectRows(block);
                 BitSet replaced = keys == null
                         ? new BitSet()
-                        : keyMatches.computeIfAbsent(block.getInfo().getId(), id -> keys.matchRows(block));
+                        : segment.keyMatches.computeIfAbsent(block.getInfo().getId(), id -> keys.matchRows(block));
                 replaced.andNot(deleted);
                 deleted.or(replaced);
                 progress.seenBlockIds.add(block.getInfo().getId());
                 if (deleted.isEmpty() && !edit.isCompacted()) {
                     continue;
                 }
-                progress.removedBlockIds.add(block.getInfo().getId());
-                progress.deletedRowCount += deleted.cardinality();
+                progress.removedBlocks.put(block.getInfo().getId(), deleted.cardinality());
+                segment.copiedBlockIds.add(block.getInfo().getId());
                 copier.copyRowsExcept(block, deleted, rows -> {
                     if (keys != null) {
                         keys.checkOmittedColumns(rows, replaced);
@@ -217,6 +302,7 @@ final class TableRewriter {
                 });
             }
             copier.flushBlocks();
+            segment.isComplete = true;
         } finally {
             WorkMeter.releaseBytes(storedBytes);
         }
@@ -246,7 +332,7 @@ final class TableRewriter {
                 hasRemainingBlocks = true;
                 break;
             }
-            if (block.getUncompressedSize() < BlockBuilder.TARGET_BYTES / 2) {
+            if (isSmall(block)) {
                 blocks.add(block);
                 uncompressedBytes += block.getUncompressedSize();
             }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes, upserts and appends rows of several typed tables, in one version. It is one {@link Job}, and has its outcomes.
  * After a conflict the commit applies the operations to the latest version again, so concurrent transactions take effect
- * one after the other. Rows that are appended meanwhile may be kept as if they came later.
+ * one after the other. That is the order of their versions, except that an append, or any write beside a transaction of only
+ * deletes, may count as if it came later, so that its rows are kept.
  *
  * <p>For each table, deletes come first, then at most one upsert, then appends. Closing it before the commit discards
  * everything. Not thread-safe.

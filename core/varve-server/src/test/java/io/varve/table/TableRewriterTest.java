@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.VerifyException;
+import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
+import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableRewriterTest extends TransactionTestBase {
     private static final int BLOCK_COUNT = 6;
@@ -54,12 +60,92 @@ class TableRewriterTest extends TransactionTestBase {
             edit.readBase(database.getSnapshot(), /* mayCreate= */ false);
             TableRewriter rewriter = new TableRewriter(database, blocks);
             rewriter.rewriteTables(List.of(edit), /* keepsNewRows= */ false);
-            blocks.discardCopies();
+            blocks.discardCopies(0);
 
             assertThatThrownBy(() -> rewriter.rewriteTables(List.of(edit), /* keepsNewRows= */ false))
                     .isInstanceOf(VerifyException.class)
                     .hasMessageContaining("removes 2 rows, but copied 0 and deleted 1");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsCopiesOfLargeBlocksWhenCompactionMergesSmallOnes(boolean isUpsert) {
+        int rowCount = 800_000;
+        appendRows(database, listRows(0, rowCount, 0));
+        long largeBlockCount =
+                TableSnapshot.open(database.getSnapshot(), "t").computeSize().blockCount();
+        appendRows(database, listRows(rowCount, rowCount + 2, 0));
+        for (long id : List.of(rowCount + 2L, rowCount + 3L, rowCount + 4L)) {
+            beforeCommits.add(() -> {
+                appendRows(database, listRows(id, id + 1, 0));
+                new Table(database, "t").compactBlocks(WriteOptions.DEFAULT);
+            });
+        }
+        Predicate<Row> isSelected = row -> row.id() % 100_000 == 0;
+        List<Row> upserted = isUpsert
+                ? listRows(0, rowCount + 1, 1).stream().filter(isSelected).toList()
+                : List.of();
+        RewriteResult result = isUpsert ? upsertRows(observedDatabase, upserted) : deleteRows(isSelected);
+        assertThat(beforeCommits).isEmpty();
+        assertThat(result.deletedRowCount()).isEqualTo(9);
+        assertThat(observedRequests)
+                .filteredOn(request ->
+                        request.hasReadBlock() && request.getReadBlock().getBlockId() <= largeBlockCount)
+                .size()
+                .isEqualTo(largeBlockCount);
+        List<Row> expected = new ArrayList<>(upserted);
+        listRows(0, rowCount + 5, 0).stream().filter(isSelected.negate()).forEach(expected::add);
+        assertThat(readRows().equals(expected))
+                .as("the other rows remain, in order")
+                .isTrue();
+    }
+
+    @Test
+    void restartedDeleteKeepsRowsThatReplacedItsBlock() {
+        appendRows(database, listRows(1, 2, 0));
+        beforeCommits.add(() -> {
+            try (TableTransaction transaction = TableTransaction.begin(database, null)) {
+                writeRows(transaction.newAppend("source", SCHEMA), listRows(2, 3, 0));
+                transaction.commit(WriteOptions.DEFAULT);
+            }
+            Snapshot snapshot = database.getSnapshot();
+            BlockInfo newer = snapshot.listBlocks("source").toList().get(0);
+            database.newCommit()
+                    .expectTableMetadata("t", snapshot.getTable("t").getMetadata())
+                    .removeBlock("t", 1)
+                    .addBlock("t", snapshot.readBlock("source", newer.getId()), newer.getMetadata())
+                    .commit();
+        });
+        assertThat(deleteRows(row -> true).deletedRowCount()).isZero();
+        assertThat(readRows()).containsExactly(new Row(2, 0));
+    }
+
+    @Test
+    void restartedDeleteKeepsNewerRowsWhoseColumnWasRecreated() {
+        appendRows(database, listRows(1, 2, 0));
+        Column note = new Column("note", ColumnType.BIGINT);
+        beforeCommits.add(() -> {
+            Table table = new Table(database, "t");
+            table.addColumn(note, WriteOptions.DEFAULT);
+            try (TableTransaction transaction = TableTransaction.begin(database, null)) {
+                writeRows(transaction.newAppend("t", TableSchema.of(SCHEMA.getColumn("id"), note)), listRows(2, 3, 2));
+                transaction.commit(WriteOptions.DEFAULT);
+            }
+            table.compactBlocks(WriteOptions.DEFAULT);
+            table.dropColumn("note", WriteOptions.DEFAULT);
+            table.addColumn(note, WriteOptions.DEFAULT);
+        });
+        RewriteResult result = new Table(observedDatabase, "t")
+                .deleteRows(SCHEMA, List.of(), block -> BitSet.valueOf(new long[] {-1}), WriteOptions.DEFAULT);
+        assertThat(result.deletedRowCount()).isEqualTo(1);
+        assertThat(TableSnapshot.open(database.getSnapshot(), "t").scanBlocks(List.of(new ColumnRange("id", 2, 2))))
+                .hasSize(1);
+    }
+
+    private RewriteResult deleteRows(Predicate<Row> isSelected) {
+        return new Table(observedDatabase, "t")
+                .deleteRows(SCHEMA, List.of(), block -> matchRows(block, isSelected), WriteOptions.DEFAULT);
     }
 
     private List<Row> appendBlocks() {

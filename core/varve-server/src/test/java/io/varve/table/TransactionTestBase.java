@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -81,6 +82,10 @@ abstract class TransactionTestBase {
         });
     }
 
+    String getAddress() {
+        return node.getAddress();
+    }
+
     CompletableFuture<Response> sendRequest(Request request) {
         return transport.send(node.getAddress(), request, Duration.ofMinutes(1).toNanos());
     }
@@ -133,13 +138,18 @@ abstract class TransactionTestBase {
 
     /** Selects the ids from {@code start} to before {@code end}. */
     static RowFilter selectIds(long start, long end) {
-        return new RowFilter(start + ".." + end, SCHEMA, List.of(new ColumnRange("id", start, end - 1)), block -> {
-            List<Row> rows = readBlock(block);
-            return IntStream.range(0, rows.size())
-                    .filter(index ->
-                            rows.get(index).id() >= start && rows.get(index).id() < end)
-                    .collect(BitSet::new, BitSet::set, BitSet::or);
-        });
+        return new RowFilter(
+                start + ".." + end,
+                SCHEMA,
+                List.of(new ColumnRange("id", start, end - 1)),
+                block -> matchRows(block, row -> row.id() >= start && row.id() < end));
+    }
+
+    static BitSet matchRows(RowBlock block, Predicate<Row> isSelected) {
+        List<Row> rows = readBlock(block);
+        return IntStream.range(0, rows.size())
+                .filter(index -> isSelected.test(rows.get(index)))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     List<Row> readRows() {

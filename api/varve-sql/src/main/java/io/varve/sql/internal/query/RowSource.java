@@ -27,6 +27,6 @@ public interface RowSource {
 
     static RowSource ofBlocks(Iterable<RowBlock> blocks) {
         return columns ->
-                Iterators.transform(blocks.iterator(), block -> allocator -> block.readSparseRows(columns, allocator));
+                Iterators.transform(blocks.iterator(), block -> allocator -> block.readStoredRows(columns, allocator));
     }
 }
