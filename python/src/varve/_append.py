@@ -61,6 +61,7 @@ class Append:
         self._commit = commit
         self._table = commit.changes[0].table
         self._metadata_version = 0
+        self._table_generation = b""
         self._request = Request()
         self._request.job.retries_conflicts = True
         offsets = tuple((offset.name, offset.expected_value, offset.value) for offset in commit.offsets)
@@ -147,29 +148,32 @@ class Append:
             response = await self._job.send_attempt(self._request)
             if not is_unrecorded_conflict(response.failure):
                 return response
-            previous_version = self._metadata_version
+            previous_version, previous_generation = self._metadata_version, self._table_generation
             metadata = await self._refresh_metadata()
             if metadata in (b"", change.expected_metadata):
                 return response
-            if await self._job.run_step(self._may_be_replaced(previous_version)):
+            if await self._job.run_step(self._may_be_replaced(previous_version, previous_generation)):
                 return response
             change.ClearField("metadata")
             commit.transaction.sequence += 1
 
-    async def _may_be_replaced(self, version: int) -> bool:
+    async def _may_be_replaced(self, version: int, generation: bytes) -> bool:
         """A table that was replaced after `version` may use the staged blocks' column names for other columns."""
+        lacks_versions = False
         while version < self._metadata_version:
             listing = ListHistory(min_version=version + 1, max_version=self._metadata_version, oldest_first=True)
             manifests = (await self._send_read(Request(list_history=listing))).history_page.manifests
-            if not manifests:
-                return True
             for manifest in manifests:
-                version += 1
+                lacks_versions |= manifest.version != version + 1
+                version = manifest.version
                 deltas = (delta for delta in manifest.tables if delta.table == self._table)
                 is_emptied = any(delta.dropped or delta.truncated for delta in deltas)
-                if is_emptied or manifest.version != version or manifest.HasField("restored_version"):
+                if is_emptied or manifest.HasField("restored_version"):
                     return True
-        return False
+            if not manifests:
+                lacks_versions = True
+                break
+        return lacks_versions and not (generation and generation == self._table_generation)
 
     async def _stage_chunks(self, handle: TransactionHandle, metadata: bytes) -> list[EncodedRows]:
         limit = asyncio.Semaphore(_STAGING_CONCURRENCY)
@@ -197,7 +201,7 @@ class Append:
     async def _fetch_metadata(self) -> bytes:
         """Returns empty bytes if the table is absent."""
         version = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot.version
-        self._metadata_version = version
+        self._metadata_version, self._table_generation = version, b""
         try:
             listing = await self._send_read(
                 Request(list_blocks=ListBlocks(version=version, table=self._table, limit=1))
@@ -209,6 +213,7 @@ class Append:
         except VersionExpiredError:
             return await self._fetch_metadata()
         check_typed_table(self._table, listing.block_page.table.metadata)
+        self._table_generation = listing.block_page.table_generation
         return listing.block_page.table.metadata
 
     async def _send_read(self, request: Request) -> Response:

@@ -64,14 +64,16 @@ class ListBlocks(_message.Message):
     def __init__(self, version: _Optional[int] = ..., table: _Optional[str] = ..., after_block_id: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class BlockPage(_message.Message):
-    __slots__ = ("blocks", "has_more", "table")
+    __slots__ = ("blocks", "has_more", "table", "table_generation")
     BLOCKS_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
+    TABLE_GENERATION_FIELD_NUMBER: _ClassVar[int]
     blocks: _containers.RepeatedCompositeFieldContainer[BlockDescriptor]
     has_more: bool
     table: TableDescriptor
-    def __init__(self, blocks: _Optional[_Iterable[_Union[BlockDescriptor, _Mapping]]] = ..., has_more: bool = ..., table: _Optional[_Union[TableDescriptor, _Mapping]] = ...) -> None: ...
+    table_generation: bytes
+    def __init__(self, blocks: _Optional[_Iterable[_Union[BlockDescriptor, _Mapping]]] = ..., has_more: bool = ..., table: _Optional[_Union[TableDescriptor, _Mapping]] = ..., table_generation: _Optional[bytes] = ...) -> None: ...
 
 class BlockDescriptor(_message.Message):
     __slots__ = ("id", "added_version", "content_hash", "uncompressed_size", "stored_size", "metadata", "head")

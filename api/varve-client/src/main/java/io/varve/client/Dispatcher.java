@@ -51,4 +51,8 @@ record Dispatcher(
                 failure -> Exceptions.forMutation(database, identity, failure),
                 callbackExecutor);
     }
+
+    Dispatcher withCallbackExecutor(Executor executor) {
+        return new Dispatcher(operations, environment, executor, timeout, stagingBudget, largeBlockFlag);
+    }
 }

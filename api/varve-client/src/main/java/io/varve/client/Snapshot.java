@@ -14,6 +14,7 @@ import io.varve.protocol.v1.StoredRange;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** One immutable version of a database. It is thread-safe and holds no resources. */
@@ -37,6 +38,16 @@ public final class Snapshot {
 
     public Instant getCommitTime() {
         return commitTime;
+    }
+
+    /** Returns this version with futures that complete on {@code executor}, so that any callback of the client can join them. */
+    public Snapshot withCallbackExecutor(Executor executor) {
+        return new Snapshot(
+                new Database(database.getDispatcher().withCallbackExecutor(executor), database.getName(), null),
+                SnapshotDescriptor.newBuilder()
+                        .setVersion(version)
+                        .setCommitTimeMs(commitTime.toEpochMilli())
+                        .build());
     }
 
     /** Lists the tables in name order. */
@@ -165,7 +176,9 @@ public final class Snapshot {
     private Call<TableInfo> startGetTable(String table) {
         return database.startRead(
                 Request.newBuilder().setListBlocks(newBlockQuery(table).setLimit(1)),
-                response -> new TableInfo(response.getBlockPage().getTable()));
+                response -> new TableInfo(
+                        response.getBlockPage().getTable(),
+                        response.getBlockPage().getTableGeneration()));
     }
 
     private ListBlocks.Builder newBlockQuery(String table) {

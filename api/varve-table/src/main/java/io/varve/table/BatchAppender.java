@@ -1,5 +1,7 @@
 package io.varve.table;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
@@ -12,6 +14,10 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -23,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * refusal of that makes it read the table. Thread-safe.
  */
 final class BatchAppender {
+    private static final Executor BLOCKING_EXECUTOR = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("varve-append-%d")
+            .setDaemon(true)
+            .build());
+
     private final Database database;
     private final String table;
     private volatile @Nullable Target lastTarget;
@@ -49,10 +60,31 @@ final class BatchAppender {
 
     CompletableFuture<CommitResult> appendRows(VectorSchemaRoot rows, WriteOptions options) {
         Job job = options.newJob(database);
-        return job.runStepsAsync(() -> startAppend(job, rows, options));
+        return job.runStepsAsync(() -> startAppend(job, rows, options, /* isBlocking= */ false));
     }
 
-    private CompletableFuture<CommitResult> startAppend(Job job, VectorSchemaRoot rows, WriteOptions options) {
+    /**
+     * Like {@link #appendRows}, with blocking calls, which need no thread of the client's callback executor. They run on another
+     * thread, so that an interrupt of the caller does not abort them.
+     */
+    CommitResult appendWithoutCallbacks(VectorSchemaRoot rows, WriteOptions options) {
+        Job job = options.newJob(database);
+        return joinResult(CompletableFuture.supplyAsync(
+                () -> job.runSteps(() -> joinResult(startAppend(job, rows, options, /* isBlocking= */ true))),
+                BLOCKING_EXECUTOR));
+    }
+
+    private static CommitResult joinResult(CompletableFuture<CommitResult> result) {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Futures.unwrapCause(e));
+            throw e;
+        }
+    }
+
+    private CompletableFuture<CommitResult> startAppend(
+            Job job, VectorSchemaRoot rows, WriteOptions options, boolean isBlocking) {
         Target target = getTarget(rows.getSchema());
         if (!BlockBuilder.fitsOneBlock(rows)) {
             try (TableTransaction transaction = new TableTransaction(job)) {
@@ -63,7 +95,8 @@ final class BatchAppender {
         }
         Run run;
         try (BufferAllocator allocator = new RootAllocator()) {
-            run = new Run(job, options, target, BlockBuilder.encodeBlocks(rows, target.storedColumns, allocator));
+            run = new Run(
+                    job, options, isBlocking, target, BlockBuilder.encodeBlocks(rows, target.storedColumns, allocator));
         }
         return run.sendCommit(target, null);
     }
@@ -83,12 +116,14 @@ final class BatchAppender {
     private final class Run {
         private final Job job;
         private final WriteOptions options;
+        private final boolean isBlocking;
         private final Target firstTarget;
         private final List<EncodedBlock> blocks;
 
-        Run(Job job, WriteOptions options, Target firstTarget, List<EncodedBlock> blocks) {
+        Run(Job job, WriteOptions options, boolean isBlocking, Target firstTarget, List<EncodedBlock> blocks) {
             this.job = job;
             this.options = options;
+            this.isBlocking = isBlocking;
             this.firstTarget = firstTarget;
             this.blocks = blocks;
             List<String> arguments = TableWriter.listArguments("append", table, firstTarget.schema);
@@ -114,18 +149,23 @@ final class BatchAppender {
                         : block.renameColumns(target.storedColumns);
                 commit.addBlock(table, stored.content, stored.metadata, BlockSections::compressContent);
             }
-            return commit.commitAsync()
+            return startCall(commit::commit, commit::commitAsync)
                     .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof VersionConflictException
                             ? retryCommit()
                             : CompletableFuture.failedFuture(error));
         }
 
+        private <T> CompletableFuture<T> startCall(Supplier<T> blockingCall, Supplier<CompletableFuture<T>> asyncCall) {
+            return isBlocking ? CompletableFuture.supplyAsync(blockingCall, Runnable::run) : asyncCall.get();
+        }
+
         private CompletableFuture<CommitResult> retryCommit() {
-            return database.getSnapshotAsync().thenCompose(this::retryCommit);
+            return this.<Snapshot>startCall(database::getSnapshot, database::getSnapshotAsync)
+                    .thenCompose(this::retryCommit);
         }
 
         private CompletableFuture<CommitResult> retryCommit(Snapshot snapshot) {
-            return snapshot.getTableAsync(table)
+            return startCall(() -> snapshot.getTable(table), () -> snapshot.getTableAsync(table))
                     .handle((info, error) -> {
                         boolean isAbsent = error != null
                                 && Futures.unwrapCause(error) instanceof NotFoundException absence

@@ -18,6 +18,11 @@ import org.apache.arrow.vector.types.pojo.Field;
 
 /** Fetches one block, or only the sections of it that hold some stored columns. */
 record ColumnFetch(Snapshot snapshot, String table, BlockInfo block) {
+    ColumnFetch {
+        // The reader that waits for the result may occupy the last thread of the client's callback executor.
+        snapshot = snapshot.withCallbackExecutor(Runnable::run);
+    }
+
     /** Fetched bytes that are still compressed. */
     interface FetchedContent {
         /** Returns the size of the content, in which the buffers of other columns may be left unwritten. */

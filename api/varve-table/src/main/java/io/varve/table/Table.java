@@ -1,16 +1,13 @@
 package io.varve.table;
 
-import com.google.common.base.Throwables;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.Job;
 import io.varve.protocol.RequestId;
-import io.varve.protocol.runtime.Futures;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -93,12 +90,7 @@ public final class Table {
      * @throws TableException if the table lacks a column of {@code rows}, or has another type for it
      */
     public CommitResult append(VectorSchemaRoot rows, WriteOptions options) {
-        try {
-            return appendAsync(rows, options).join();
-        } catch (CompletionException e) {
-            Throwables.throwIfUnchecked(Futures.unwrapCause(e));
-            throw e;
-        }
+        return batchAppender.appendWithoutCallbacks(rows, options);
     }
 
     /**

@@ -132,7 +132,7 @@ final class TableEdit {
             TableSnapshot renamed = latest.withNamesOf(previous);
             if (renamed.getSchema().equals(latest.getSchema())
                     || Arrays.equals(previous.getMetadata(), latest.getMetadata())
-                    || !mayBeReplaced(previous.getVersion(), latest.getVersion())) {
+                    || !mayBeReplaced(previous, latest)) {
                 base = renamed;
             }
             for (TableSchema schema : listSelectingSchemas()) {
@@ -215,10 +215,10 @@ final class TableEdit {
     }
 
     /** A stored name identifies a renamed column only within one table, and not in a new table of the same name. */
-    private boolean mayBeReplaced(long previousVersion, long latestVersion) {
+    private boolean mayBeReplaced(TableSnapshot previous, TableSnapshot latest) {
         try {
-            ChangeFeed feed = database.watch(previousVersion);
-            for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < latestVersion; ) {
+            ChangeFeed feed = database.watch(previous.getVersion());
+            for (Iterator<VersionInfo> versions = feed.iterator(); feed.getLastVersion() < latest.getVersion(); ) {
                 VersionInfo version = versions.next();
                 if (version.restoredVersion().isPresent()
                         || version.changes().stream()
@@ -229,7 +229,7 @@ final class TableEdit {
             }
             return false;
         } catch (VersionExpiredException e) {
-            return true;
+            return !latest.continuesFrom(previous);
         }
     }
 

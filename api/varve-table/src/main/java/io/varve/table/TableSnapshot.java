@@ -172,6 +172,10 @@ public final class TableSnapshot {
                 .formatted(getName(), column.name(), column.type()));
     }
 
+    boolean continuesFrom(TableSnapshot earlier) {
+        return info.continuesFrom(earlier.info);
+    }
+
     byte[] getMetadata() {
         return info.getMetadata();
     }

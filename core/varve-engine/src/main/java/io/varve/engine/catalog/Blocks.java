@@ -3,6 +3,7 @@ package io.varve.engine.catalog;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.format.BlockRecord;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TableDefinition;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -50,6 +51,11 @@ public final class Blocks {
                 new BlockCursor(view, tableKey, Math.max(requestedId, definition.getFirstBlockId()), table.lineage());
         BlockPage.Builder page =
                 BlockPage.newBuilder().setTable(Tables.describeTable(view, list.getTable(), tableKey, definition));
+        DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
+        long resetVersion = Math.max(database.getFirstVersion(), database.getRestoreVersion());
+        if (resetVersion <= list.getVersion()) {
+            page.setTableGeneration(ByteString.copyFromUtf8(resetVersion + ":" + definition.getFirstBlockId()));
+        }
         PageBudget budget = new PageBudget(list.getLimit());
         for (LocatedBlock block = cursor.nextBlock(budget);
                 block != null && budget.tryAdd(block.getBlock());
