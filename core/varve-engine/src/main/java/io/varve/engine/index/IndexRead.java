@@ -51,6 +51,10 @@ final class IndexRead<T> implements IndexView {
     }
 
     private void runAttempt() {
+        // Another read has answered the request.
+        if (extents.isClosed()) {
+            return;
+        }
         // An attempt that missed has no valid outcome, even if the reader caught or wrapped the exception.
         try {
             T value = runReader();

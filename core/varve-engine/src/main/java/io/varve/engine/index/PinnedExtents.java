@@ -183,6 +183,10 @@ final class PinnedExtents {
         }
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     private void releaseExtents() {
         contents.clear();
         countedExtents.clear();
