@@ -112,6 +112,7 @@ public final class ReplicaMemory {
     final class Replay {
         private long reservedBytes;
         private long requiredBytes;
+        private boolean isReleased;
 
         private Replay(long reservedBytes) {
             this.reservedBytes = reservedBytes;
@@ -138,8 +139,8 @@ public final class ReplicaMemory {
         }
 
         synchronized void release() {
-            account.addBytes(-reservedBytes);
-            reservedBytes = 0;
+            account.addBytes(isReleased ? 0 : -reservedBytes);
+            isReleased = true;
         }
     }
 }
