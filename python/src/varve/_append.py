@@ -10,7 +10,7 @@ from collections import OrderedDict
 import pyarrow as pa
 import xxhash
 
-from varve._arrow import describe_schema, serialize_chunks
+from varve._arrow import compute_max_row_count, describe_schema, read_column_widths, serialize_chunks, split_chunk
 from varve._fingerprint import compute_fingerprint
 from varve._job import Job, generate_request_id, is_unrecorded_conflict
 from varve._scan import check_typed_table
@@ -56,6 +56,8 @@ class Append:
     def __init__(self, job: Job, cache: MetadataCache, commit: Commit, rows: pa.Table | pa.RecordBatch) -> None:
         self._chunks = list(serialize_chunks(rows))
         self.byte_count = sum(map(len, self._chunks))
+        self._columns = describe_schema(rows.schema).names
+        self._row_count = rows.num_rows
         self._job = job
         self._cache = cache
         self._commit = commit
@@ -65,7 +67,7 @@ class Append:
         self._request = Request()
         self._request.job.retries_conflicts = True
         offsets = tuple((offset.name, offset.expected_value, offset.value) for offset in commit.offsets)
-        arguments = _encode_arguments(self._table, describe_schema(rows.schema).names, offsets)
+        arguments = _encode_arguments(self._table, self._columns, offsets)
         self._request.job.summary.arguments_digest = xxhash.xxh3_128_digest(arguments)
         if job.is_repeatable:
             self._request.job.summary.result.extend(compute_fingerprint(arguments, rows))
@@ -86,7 +88,9 @@ class Append:
 
     async def _send_rows(self) -> CommitResult:
         if len(self._chunks) == 1:
-            return await self._job.finish_run(self._request, await self._send_inline_commit())
+            metadata = await self._get_known_metadata()
+            if self._row_count <= compute_max_row_count(self._columns, metadata):
+                return await self._job.finish_run(self._request, await self._send_inline_commit(metadata))
         begin = Request(begin_transaction=BeginTransaction(lease_ms=_LEASE_MS))
         opened = (await self._job.run_step(self._send_transaction_call(begin))).transaction
         handle = TransactionHandle(id=opened.id, owner=opened.owner)
@@ -107,14 +111,20 @@ class Append:
                     with contextlib.suppress(asyncio.CancelledError):
                         await asyncio.wait([sent_abort])
 
-    async def _send_inline_commit(self) -> Response:
+    async def _get_known_metadata(self) -> bytes:
+        """Returns the cached metadata, unless its schema lacks one of the columns."""
+        metadata = self._cache.get_metadata(self._job.database, self._table)
+        widths = read_column_widths(metadata)
+        if not metadata or (widths and any(name.lower() not in widths for name in self._columns)):
+            return await self._refresh_metadata()
+        return metadata
+
+    async def _send_inline_commit(self, metadata: bytes) -> Response:
         operation = self._request.commit_rows
         operation.commit.CopyFrom(self._commit)
         operation.rows = self._chunks[0]
         change = operation.commit.changes[0]
-        change.expected_metadata = (
-            self._cache.get_metadata(self._job.database, self._table) or await self._refresh_metadata()
-        )
+        change.expected_metadata = metadata
         while True:
             response = await self._job.send_attempt(self._request)
             if not response.HasField("failure"):
@@ -129,6 +139,8 @@ class Append:
 
     async def _send_staged_commit(self, handle: TransactionHandle) -> Response:
         metadata = await self._refresh_metadata()
+        if self._row_count > (max_row_count := compute_max_row_count(self._columns, metadata)):
+            self._chunks = [part for chunk in self._chunks for part in split_chunk(chunk, max_row_count)]
         batches = await self._job.run_step(self._stage_chunks(handle, metadata))
         commit, summary = self._request.commit, self._request.job.summary
         commit.CopyFrom(self._commit)

@@ -1,5 +1,6 @@
 """The Arrow IPC streams that nodes exchange."""
 
+import functools
 from collections import deque
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -7,11 +8,13 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from varve._frames import Frame, convert_to_arrow
-from varve._types import cast_columns, map_leaf_types
+from varve._types import cast_columns, estimate_null_bytes, map_leaf_types
 
 _SMALL_FRAME_BYTES = 64 << 10
 _MAX_CHUNK_BYTES = 3_400_000
 _MAX_CHUNK_ROW_COUNT = 1 << 20
+# A node converts a chunk within 64 MiB, and its vectors grow by doubling.
+_MAX_CONVERTED_BYTES = 12 << 20
 
 
 class SchemaInfo(NamedTuple):
@@ -52,15 +55,36 @@ def convert_frame(frame: Frame) -> pa.Table | pa.RecordBatch:
     return table.replace_schema_metadata() if table.schema.metadata else table
 
 
-def serialize_chunks(table: pa.Table | pa.RecordBatch) -> Iterator[bytes]:
+@functools.lru_cache(256)
+def read_column_widths(metadata: bytes) -> dict[str, int]:
+    """Returns the size of a null by the lower-case name of each column, or nothing if `metadata` is no schema."""
+    try:
+        schema = pa.ipc.read_schema(pa.py_buffer(metadata.partition(b"\n")[2]))
+    except (pa.ArrowInvalid, OSError):
+        return {}
+    return {field.name.lower(): estimate_null_bytes(field.type) for field in schema}
+
+
+def compute_max_row_count(columns: tuple[str, ...], metadata: bytes) -> int:
+    """Returns the limit of a chunk for the table with `metadata`, in whose types nulls and small numbers grow."""
+    widths = read_column_widths(metadata)
+    return max(1, _MAX_CONVERTED_BYTES // sum(widths.get(name.lower(), 4) for name in columns))
+
+
+def split_chunk(chunk: bytes, max_row_count: int) -> Iterator[bytes]:
+    rows = pa.ipc.open_stream(chunk).read_next_batch()
+    return serialize_chunks(rows, max_row_count) if len(rows) > max_row_count else iter([chunk])
+
+
+def serialize_chunks(table: pa.Table | pa.RecordBatch, max_row_count: int = _MAX_CHUNK_ROW_COUNT) -> Iterator[bytes]:
     """Yields at least one stream, each with the rows of about one block."""
-    if table.num_rows > _MAX_CHUNK_ROW_COUNT or (
+    if table.num_rows > max_row_count or (
         table.num_rows > 1 and table.get_total_buffer_size() > _MAX_CHUNK_BYTES and table.nbytes > _MAX_CHUNK_BYTES
     ):
         # Powers of two keep the boundaries, on which a replay depends, equal for other layouts of the same rows.
         boundary = 1 << ((table.num_rows - 1).bit_length() - 1)
-        yield from serialize_chunks(table.slice(0, boundary))
-        yield from serialize_chunks(table.slice(boundary))
+        yield from serialize_chunks(table.slice(0, boundary), max_row_count)
+        yield from serialize_chunks(table.slice(boundary), max_row_count)
         return
     yield b"".join((describe_schema(table.schema).message, _combine_batches(table).serialize()))
 

@@ -46,6 +46,10 @@ def _list_index_columns(frame: "pandas.DataFrame") -> list[tuple[Any, Any]]:
     columns = []
     for position, name in enumerate(frame.index.names):
         level = frame.index.get_level_values(position)
+        if isinstance(frame.index, pandas.MultiIndex) and level.dtype != frame.index.levels[position].dtype:
+            # A missing value has turned the level's integers into floats.
+            categories = pandas.Categorical.from_codes(frame.index.codes[position], frame.index.levels[position])
+            level = pandas.CategoricalIndex(categories)
         if name is None:
             if level.dtype.kind not in "iu" and len(level) > 0:
                 raise ValueError(
@@ -54,9 +58,15 @@ def _list_index_columns(frame: "pandas.DataFrame") -> list[tuple[Any, Any]]:
                 )
         elif name not in frame.columns:
             columns.append((name, level))
-        elif not level.equals(pandas.Index(frame[name])):
+        elif not _has_same_values(level, frame[name]):
             raise ValueError(f"The frame's index and its column '{name}' have one name and different values")
     return columns
+
+
+def _has_same_values(level: Frame, column: Frame) -> bool:
+    """Compares Python objects, because NumPy rounds an integer to compare it with a float."""
+    has_same_nulls = level.isna().tolist() == column.isna().tolist()
+    return bool(has_same_nulls and level.dropna().tolist() == column.dropna().tolist())
 
 
 def _convert_column(name: str, values: Frame) -> pa.Array | pa.ChunkedArray:

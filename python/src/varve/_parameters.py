@@ -1,17 +1,15 @@
 """Binds the parameters of a query exactly, or not at all."""
 
 import datetime as dt
-import re
 import reprlib
 from collections.abc import Callable
 from decimal import Decimal
+from typing import Any
 
 import duckdb
 
 from varve._objects import is_same_value
 
-# For the NumPy units below a microsecond, tolist returns integers.
-_SUB_MICROSECOND_DTYPE = re.compile(r"(datetime|timedelta)64\[\d*[npfa]s")
 _MAX_DECIMAL_EXPONENT = 38
 
 
@@ -32,7 +30,7 @@ def check_parameter(connection: duckdb.DuckDBPyConnection, value: object) -> Non
 
 
 def _map_scalars(value: object, function: Callable[[object], object]) -> object:
-    if _SUB_MICROSECOND_DTYPE.match(str(getattr(value, "dtype", ""))):
+    if _has_inexact_time(value):
         raise _create_inexact_error(value)
     if hasattr(value, "tolist") and not isinstance(value, memoryview):
         value = value.tolist()
@@ -41,6 +39,16 @@ def _map_scalars(value: object, function: Callable[[object], object]) -> object:
     if isinstance(value, list | tuple):
         return [_map_scalars(element, function) for element in value]
     return function(value)
+
+
+def _has_inexact_time(value: Any) -> bool:  # noqa: ANN401
+    """NumPy's tolist returns a bare integer for a time that Python cannot hold, such as a month or a nanosecond."""
+    dtype = getattr(value, "dtype", None)
+    if names := getattr(dtype, "names", None):
+        return any(_has_inexact_time(value[name]) for name in names)
+    if getattr(dtype, "kind", None) not in ("m", "M"):
+        return False
+    return any(isinstance(time, int) for time in (value if value.ndim == 1 else value.ravel()).tolist())
 
 
 def _convert_scalar(value: object) -> object:

@@ -10,6 +10,7 @@ import pyarrow as pa
 from varve._arrow import decompress_batch
 from varve._iterators import AsyncResultIterator, ResultIterator
 from varve._runner import BlockingRunner, Runner, complete_coroutine
+from varve._types import estimate_null_bytes
 from varve.errors import InvalidRequestError
 from varve.v1.failure_pb2 import INVALID_ARGUMENT, Failure
 from varve.v1.read_pb2 import BlockDescriptor, ListBlocks
@@ -18,6 +19,7 @@ from varve.v1.service_pb2 import Request
 
 _MAX_PREFETCH_BYTES = 32 << 20
 _MAX_PREFETCH_BLOCK_COUNT = 32
+_MAX_NULL_BYTES = 16 << 20
 
 
 def is_typed_table(metadata: bytes) -> bool:
@@ -127,7 +129,14 @@ def _create_batch_without_columns(row_count: int) -> pa.RecordBatch:
 def _add_null_columns(batches: list[pa.RecordBatch], schema: pa.Schema) -> Iterator[pa.RecordBatch]:
     for batch in batches:
         arrays = dict(zip(batch.schema.names, batch.columns, strict=True))
-        yield pa.record_batch(
-            [arrays[field.name] if field.name in arrays else pa.nulls(len(batch), field.type) for field in schema],
-            schema,
-        )
+        absent_fields = [field for field in schema if field.name not in arrays]
+        row_bytes = max(1, sum(estimate_null_bytes(field.type) for field in absent_fields))
+        slice_row_count = max(1, min(len(batch), _MAX_NULL_BYTES // row_bytes))
+        nulls = {field.name: pa.nulls(slice_row_count, field.type) for field in absent_fields}
+        for start in range(0, len(batch), slice_row_count):
+            count = min(slice_row_count, len(batch) - start)
+            columns = [
+                arrays[field.name].slice(start, count) if field.name in arrays else nulls[field.name][:count]
+                for field in schema
+            ]
+            yield pa.record_batch(columns, schema)

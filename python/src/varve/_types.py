@@ -56,3 +56,16 @@ def iterate_leaves(array: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array]:
 def list_intervals(array: pa.Array | pa.ChunkedArray) -> list[pa.MonthDayNano]:
     leaves = (leaf for leaf in iterate_leaves(array) if pa.types.is_interval(leaf.type))
     return [interval for leaf in leaves for interval in leaf.to_pylist() if interval is not None]
+
+
+def estimate_null_bytes(source: pa.DataType) -> int:
+    """Returns about the size of one null in an array of the type `source`."""
+    if isinstance(source, pa.FixedSizeListType):
+        return int(source.list_size) * estimate_null_bytes(source.value_type)
+    if isinstance(source, pa.StructType):
+        return sum(estimate_null_bytes(field.type) for field in source)
+    try:
+        return max(1, int(source.bit_width) // 8)
+    except ValueError:
+        # The offset of a string or a list.
+        return 4

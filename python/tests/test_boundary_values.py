@@ -1,0 +1,124 @@
+"""An append stores each value exactly, or names its column and commits nothing."""
+
+import datetime as dt
+import math
+import uuid
+from decimal import Decimal
+from fractions import Fraction
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from local_cluster import LocalCluster
+
+import varve
+
+UNIT_NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 1000, "ns": 1}
+INTEGER_TYPES = [f"{sign}int{bits}" for sign in ("", "u") for bits in (8, 16, 32, 64)]
+SOURCES = [
+    *(pa.array([np.iinfo(name).min, 1, np.iinfo(name).max], name) for name in INTEGER_TYPES),
+    pa.array([2**24 + 1, 2**53 + 1]),
+    pa.array([0.5, 1234567.125, 2.0**63, 3.4e38, math.inf, math.nan], "float32"),
+    pa.array([-0.0, 0.1, 2.0**53 + 2, 2.0**64, 1e23, 5e-324, 1.7e308, -math.inf, math.nan]),
+    pa.array([Decimal("0.100"), Decimal("-9999999.999"), Decimal("1234567.125")], pa.decimal128(10, 3)),
+    pa.array([10**38 - 1, 10**23], pa.decimal128(38, 0)),
+    pa.array([True, False]),
+    pa.array(["", "007", "\0é", "\\x00"]),
+    pa.array([b"", b"\xff", b"a'b"]),
+    pa.array([uuid.UUID(int=2**128 - 1).bytes], pa.uuid()),
+    pa.array([dt.date.min, dt.date.max]),
+    *(pa.array([0, 86_399_999_999], pa.time64(unit)) for unit in ("us", "ns")),
+    *(pa.array([-1, 0, 10**12], pa.timestamp(unit, zone)) for unit in UNIT_NANOSECONDS for zone in (None, "+05:30")),
+    *(pa.array([-1, 2**62], pa.duration(unit)) for unit in UNIT_NANOSECONDS),
+    pa.array([[1, 2**40], [], [None, 1]]),
+    pa.array([[0.5, 1]], pa.list_(pa.float32(), 2)),
+    pa.array([{"a": 1, "b": 2**40}]),
+    pa.array([{"b": 1, "a": 2}], pa.struct({"b": "int8", "a": "int8"})),
+    pa.array([[({"a": 1, "b": 2}, 3)]], pa.map_(pa.struct({"a": "int8", "b": "int8"}), pa.int8())),
+    pa.array([[({"a": 1, "b": 2}, 3)]], pa.map_(pa.struct({"b": "int8", "a": "int8"}), pa.int8())),
+]
+
+
+def list_equal_values(scalar: pa.Scalar) -> list[Any]:
+    """A fractional float also equals its shortest text."""
+    if hasattr(scalar.type, "unit"):
+        nanoseconds = scalar.value * UNIT_NANOSECONDS[scalar.type.unit]
+        if pa.types.is_duration(scalar.type):
+            return [(0, 0, nanoseconds)]
+        return [(type(scalar), getattr(scalar.type, "tz", None) is None, nanoseconds)]
+    value = scalar.as_py()
+    if isinstance(value, float) and not value.is_integer():
+        return [value, Fraction(repr(value))] if math.isfinite(value) else [(float, repr(value))]
+    return [(bool, value) if isinstance(value, bool) else value]
+
+
+@pytest.mark.parametrize("target_index", range(len(SOURCES)))
+def test_every_pair_of_types(cluster: LocalCluster, target_index: int) -> None:
+    with varve.connect(cluster.endpoints) as client:
+        client.create_database(f"pairs{target_index}")
+        database = client.get_database(f"pairs{target_index}")
+        table = database.get_table("events")
+        table.append({"id": pa.array([], "int64"), "x": SOURCES[target_index][:0]})
+        values = [source[index : index + 1] for source in SOURCES for index in range(len(source))]
+        calls = [table.append_async({"id": [index], "x": value}) for index, value in enumerate(values)]
+        errors = [call.exception() for call in calls]
+        rows = database.get_snapshot().read_table("events").to_arrow()
+    assert sorted(rows["id"].to_pylist()) == [index for index, error in enumerate(errors) if error is None] != []
+    for error in filter(None, errors):
+        assert isinstance(error, varve.InvalidRequestError)
+        assert "column 'x'" in str(error)
+    for index, stored in zip(rows["id"].to_pylist(), rows["x"], strict=True):
+        expected = list_equal_values(values[index][0])
+        assert any(value in expected for value in list_equal_values(stored)), f"{values[index][0]!r} became {stored!r}"
+
+
+def test_keeps_integers_of_index_level_with_missing_value(database: varve.Database) -> None:
+    index = pd.MultiIndex.from_tuples([(2**60 + 1, "mon"), (None, "tue")], names=["id", "day"])
+    database.get_table("events").append(pd.DataFrame({"visits": [3, 5]}, index=index))
+    assert database.get_snapshot().read_table("events").to_arrow()["id"].to_pylist() == [2**60 + 1, None]
+    with pytest.raises(ValueError, match="one name and different values"):
+        database.get_table("events").append(pd.DataFrame({"id": [2.0**60, None]}, index=index))
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        np.timedelta64(1, "M"),
+        np.array([[1]], "timedelta64[Y]"),
+        np.datetime64("10000-01-01"),
+        np.array([(1,)], [("time", "datetime64[ns]")]),
+        pd.Series(pd.to_datetime([1])),
+    ],
+)
+def test_refuses_numpy_time_that_would_bind_as_integer(database: varve.Database, value: object) -> None:
+    with pytest.raises(ValueError, match="cannot bind"):
+        database.sql("SELECT ?", [value])
+
+
+@pytest.mark.parametrize("is_new_table", [False, True])
+def test_appends_many_null_columns(database: varve.Database, is_new_table: bool) -> None:
+    names = [f"c{index}" for index in range(50)]
+    if not is_new_table:
+        database.get_table("events").append(pa.schema([(name, "float64") for name in names]).empty_table())
+    frame = dict.fromkeys(names, pa.nulls(400_000))
+    results = [database.get_table("events").append(frame, idempotency_key="job") for _ in range(2)]
+    assert [result.replayed for result in results] == [False, True]
+    assert database.get_snapshot().read_table("events", ["c0"]).to_arrow()["c0"].null_count == 400_000
+
+
+def test_wide_nulls_take_bounded_memory(cluster: LocalCluster, database: varve.Database) -> None:
+    table = database.get_table("events")
+    for _ in range(2):
+        table.append({"id": np.arange(30_000)})
+    cluster.run_command("table", "add-column", database.name, "events", "embedding=FLOAT[768]")
+    table.append({"id": np.arange(30_000), "embedding": [[0.5] * 768] + [None] * 29_999})
+    batches = list(database.get_snapshot().scan_table("events"))
+    assert max(batch.nbytes for batch in batches) < 20 << 20
+    assert pa.Table.from_batches(batches)["id"].to_pylist() == [*range(30_000)] * 3
+
+
+def test_polars_reads_empty_list_of_lists(database: varve.Database) -> None:
+    database.get_table("events").append({"x": pa.array([[]], pa.list_(pa.list_(pa.int64())))})
+    assert database.get_snapshot().read_table("events").to_polars().to_dicts() == [{"x": []}]
