@@ -134,7 +134,7 @@ class CsvRoundTripTest extends TableCommandTestBase {
     @Test
     void escapesFormulasUnlessTextIsExact() throws IOException {
         String exact = "=name,n\n=1+1,-1\n+49,-2\n-x,-3\n@a,-4\n'=1,-5\n'a,-6\n =1,-7\n";
-        String escaped = "'=name,n\n'=1+1,-1\n'+49,-2\n'-x,-3\n'@a,-4\n''=1,-5\n'a,-6\n' =1,-7\n";
+        String escaped = "\"'=name\",\"n\"\n'=1+1,-1\n'+49,-2\n'-x,-3\n'@a,-4\n''=1,-5\n'a,-6\n' =1,-7\n";
 
         importText("t", "t.csv", exact, "--exact-text").assertExitCode(0);
         importText("u", "u.csv", escaped).assertExitCode(0);

@@ -2,9 +2,15 @@ package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import io.varve.sql.internal.query.SqlSession;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +81,156 @@ class ExactImportTest extends TableCommandTestBase {
         assertRefused(
                 importText("t", "a.csv", "\"rate\",\"x\"\n\"3,5\",1.200\n", "--type=x=DOUBLE"),
                 "'1.200' in column 'x' is ambiguous");
+    }
+
+    @Test
+    void keepsAllDigitsOfVariantInJson() {
+        importValue("{'a': 123456789012345.6789}::VARIANT AS x UNION ALL SELECT NULL", "JSON")
+                .assertExitCode(0);
+        assertThat(queryRows("SELECT x::VARCHAR FROM t")).isEqualTo("[['{\\'a\\':123456789012345.6789}'],[null]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        %Y-%j                | 2027-365                       | 2027-12-31
+        %Y-%j                | 2027-366                       |
+        %G-W%V-%u            | 2027-W52-1                     | 2027-12-27
+        %G-W%V-%u            | 2027-W53-1                     |
+        %G.%m.%d             | 2027.03.04                     |
+        %a %d %b %Y          | fri 8 JAN 2027                 | 2027-01-08
+        %a %d %b %Y          | Mon 8 Jan 2027                 |
+        %d/%m/%Y %H:%m %z    | 08/01/2027 12:05 +01           |
+        %d/%m/%Y %H:%M %z    | 08/01/2027 12:00 +0530         | 2027-01-08 06:30:00+00
+        %d/%m/%Y %H:%M %z    | 08/01/2027 12:00 +99:99        |
+        %Y                   | 2027-01-08T12:00:00+99:99      |
+        %x %H:%M %Z          | 2027-07-08 12:00 PST           | 2027-07-08 20:00:00+00
+        %x %H:%M %Z          | 2027-07-08 12:00 CET           | 2027-07-08 11:00:00+00
+        %x %H:%M %Z          | 2027-07-08 12:00 BST           |
+        %x %H:%M %Z          | 2027-07-08 12:00 Europe/London | 2027-07-08 11:00:00+00
+        %x %H:%M %Z          | 2027-07-08 12:00 Europe/Londn  |
+        %x %H:%M %Z          | 2027-03-28 01:30 Europe/London |
+        %x %H:%M %Z          | 2027-10-31 01:30 Europe/London |
+        %x %H:%M %z %Z       | 2027-07-08 12:00 +0100 BST     | 2027-07-08 11:00:00+00
+        %a %b %d %T %Z %Y    | Fri Jan  8 12:00:00 UTC 2027   | 2027-01-08 12:00:00+00
+        """)
+    void readsOnlyTheTimeThatTextNames(String format, String text, String expected) throws IOException {
+        CommandResult result = importText(
+                "t",
+                "a.csv",
+                "x\n" + text,
+                "--date-format=" + format,
+                "--type=x=" + (text.contains(":") ? "TIMESTAMPTZ" : "DATE"));
+        if (expected == null) {
+            assertRefused(result, "line 2: column 'x'");
+        } else {
+            result.assertExitCode(0);
+            importText("u", "a.csv", "x\n" + text, "--date-format=" + format).assertExitCode(0);
+            assertThat(queryRows("FROM t, u")).isEqualTo("[['%1$s','%1$s']]".formatted(expected));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"json", "jsonl"})
+    void restoresTextOfJsonValuesFromJsonExport(String format) {
+        String values =
+                "['{\"a\":\"\\u00e9\"}', '\"\\u00e9\\/\"', '\"\u00e9\\n\"', '[1,  1.10, NaN, -Infinity, \"nan,]\"]', '-0.0']";
+        // The rows cross the boundaries of the reader's buffers at every offset.
+        runJson(
+                        "import",
+                        database,
+                        "t",
+                        writeParquet("SELECT range AS id, unnest(" + values + ") AS x FROM range(9000)", ""),
+                        "--type=x=JSON")
+                .assertExitCode(0);
+        Path file = directory.resolve("export." + format);
+        runJson("export", database, "t", "--file", file).assertExitCode(0);
+        runJson("import", database, "u", file).assertExitCode(0);
+        assertThat(queryRows("FROM t EXCEPT ALL FROM u LIMIT 1")).isEqualTo("[]");
+    }
+
+    @Test
+    void omitsLayoutOfFormattedJsonFile() throws IOException {
+        importText("t", "a.json", "\ufeff[\r\n {\"x\": [\r\n  \"a \\\" b\",\r\n  1\r\n ]}\r\n]")
+                .assertExitCode(0);
+        assertThat(queryRows("SELECT x::VARCHAR = '[\"a \\\" b\",1]' FROM t")).isEqualTo("[[true]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[1,]", "[nan]", "-NaN", "[1,\n2]", " 1"})
+    void queriesJsonValueThatJsonExportRefuses(String text) {
+        importValue("'" + text + "'", "JSON").assertExitCode(0);
+        runJson("sql", database, "FROM t").assertExitCode(0);
+        assertThat(runJson("export", database, "t", "--file", directory.resolve("a.jsonl"))
+                        .parseJson(1)
+                        .get("message")
+                        .asText())
+                .contains("column 'x' has a JSON value");
+    }
+
+    @Test
+    void returnsJsonWithRepeatedKeyAsText() {
+        assertThat(queryRows("SELECT '{\"a\":1,\"a\":2}'::JSON")).isEqualTo("[['{\\'a\\':1,\\'a\\':2}']]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x\n'@home'\n", "\"x\"\n\"'@home'\"\n"})
+    void refusesToGuessWhetherApostropheIsEscape(String content) throws IOException {
+        assertRefused(importText("t", "a.csv", content), "line 2 has the ambiguous text '@home' in column 'x'");
+        importText("t", "a.csv", content, "--exact-text").assertExitCode(0);
+        importText("t", "a.csv", content, "--unescape-formulas").assertExitCode(0);
+        assertThat(queryRows("SELECT length(x) FROM t")).isEqualTo("[[7],[6]]");
+    }
+
+    @Test
+    void refusesEarlyDatesInLegacyCalendar() {
+        String options = ", KV_METADATA {'org.apache.spark.legacyDateTime': ''}";
+        assertRefused(
+                runJson("import", database, "t", writeParquet("SELECT [DATE '1500-06-15'] AS x", options)),
+                "column 'x' has a date before 1582-10-15");
+        runJson("import", database, "t", writeParquet("SELECT [DATE '1582-10-15'] AS x", options))
+                .assertExitCode(0);
+    }
+
+    @Test
+    void refusesPageThatDoesNotMatchItsChecksum() throws IOException {
+        byte[] content = readResource("checksums.parquet");
+        byte[] damaged = content.clone();
+        damaged[Bytes.indexOf(content, Longs.toByteArray(Long.reverseBytes(1025)))] ^= 2;
+        assertRefused(importBytes("a.parquet", damaged), "column 'x' is damaged");
+        importBytes("a.parquet", content).assertExitCode(0);
+    }
+
+    @Test
+    void refusesArrowStreamWithoutEndMarker() throws IOException {
+        byte[] content = readResource("valid.arrows");
+        assertRefused(
+                importBytes("a.arrows", Arrays.copyOf(content, content.length - 8)),
+                "expected an end-of-stream marker");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"big_endian.arrows", "big_endian.arrow"})
+    void refusesBigEndianArrowData(String name) throws IOException {
+        assertRefused(importBytes(name, readResource(name)), "big-endian; expected little-endian");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TIMESTAMP_S", "TIMESTAMP_MS"})
+    void convertsInt96ToAnotherUnit(String type) throws IOException {
+        importBytes("a.parquet", readResource("int96_seconds.parquet"), "--type=x=" + type)
+                .assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo("[['2027-01-15 08:00:00'],[null]]");
+    }
+
+    private static byte[] readResource(String name) throws IOException {
+        return Resources.toByteArray(Resources.getResource("typed-files/" + name));
+    }
+
+    private CommandResult importBytes(String name, byte[] content, String... options) throws IOException {
+        return runJson(Stream.concat(
+                        Stream.of("import", database, "t", Files.write(directory.resolve(name), content)),
+                        Stream.of(options))
+                .toArray());
     }
 
     private CommandResult importValue(String value, String type) {

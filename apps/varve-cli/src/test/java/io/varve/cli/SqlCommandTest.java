@@ -211,7 +211,7 @@ class SqlCommandTest extends TableCommandTestBase {
         runJson("sql", database, "SELECT sum(id) AS s, '=1+1' AS f FROM t", "--file", file)
                 .assertExitCode(0);
 
-        assertThat(file).hasContent("s,f\n15,'=1+1\n");
+        assertThat(file).hasContent("\"s\",\"f\"\n15,'=1+1\n");
         runJson("sql", database, "FROM read_csv('" + file + "')", "--format=csv")
                 .assertExitCode(1);
     }

@@ -18,6 +18,7 @@ public final class ImportOptions {
     private List<String> nullValues = List.of();
     private Map<Integer, String> columnNames = Map.of();
     private boolean keepsExactText;
+    private boolean unescapesFormulas;
     private int skippedLineCount;
     private Charset encoding = UTF_8;
     private List<String> upsertKey = List.of();
@@ -68,6 +69,12 @@ public final class ImportOptions {
     /** CSV: keeps the apostrophe that an export puts before a formula. */
     public ImportOptions exactText(boolean value) {
         keepsExactText = value;
+        return this;
+    }
+
+    /** CSV: removes that apostrophe even if the file is not recognizably an export. */
+    public ImportOptions unescapeFormulas(boolean value) {
+        unescapesFormulas = value;
         return this;
     }
 
@@ -133,6 +140,10 @@ public final class ImportOptions {
 
     public boolean keepsExactText() {
         return keepsExactText;
+    }
+
+    public boolean unescapesFormulas() {
+        return unescapesFormulas;
     }
 
     public int getSkippedLineCount() {

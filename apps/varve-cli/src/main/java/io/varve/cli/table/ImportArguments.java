@@ -61,6 +61,11 @@ final class ImportArguments {
             description = "CSV: keeps the apostrophe before text such as '=1+1, which export adds.")
     private boolean keepsExactText;
 
+    @Option(
+            names = "--unescape-formulas",
+            description = "CSV: removes that apostrophe, also from a file that is not an export.")
+    private boolean unescapesFormulas;
+
     @Option(names = "--skip-lines", paramLabel = "N", description = "CSV: the number of lines above the header.")
     private int skippedLineCount;
 
@@ -80,6 +85,7 @@ final class ImportArguments {
                 .nullValues(nullValues)
                 .columnNames(columnNames)
                 .exactText(keepsExactText)
+                .unescapeFormulas(unescapesFormulas)
                 .skippedLineCount(skippedLineCount)
                 .encoding(encoding);
     }

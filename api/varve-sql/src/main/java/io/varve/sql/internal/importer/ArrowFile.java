@@ -3,6 +3,7 @@ package io.varve.sql.internal.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.io.LittleEndianDataInputStream;
 import io.varve.sql.internal.query.RowSource;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.ValueSql;
@@ -14,6 +15,8 @@ import io.varve.table.TableSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,11 +24,19 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.flatbuf.Endianness;
+import org.apache.arrow.flatbuf.Footer;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowFileReader;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.message.MessageChannelReader;
+import org.apache.arrow.vector.ipc.message.MessageResult;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +54,13 @@ final class ArrowFile implements SourceFile {
     ArrowFile(SqlSession session, Path path) throws IOException {
         this.session = session;
         this.path = path;
-        try (ArrowReader reader = openReader(Files.newByteChannel(path))) {
+        try (SeekableByteChannel channel = Files.newByteChannel(path);
+                ArrowReader reader = openReader(channel)) {
             fields = reader.getVectorSchemaRoot().getSchema().getFields();
             schema = ArrowRows.inferSchema(reader.getVectorSchemaRoot().getSchema(), reader);
+            if (readSchemaMessage(channel, reader).endianness() != Endianness.Little) {
+                throw new TableException("the Arrow data is big-endian; expected little-endian");
+            }
         }
         columns = schema.columns().stream()
                 .map(column -> SourceColumn.ofTyped(column.name(), ValueSql.ofColumn(column)))
@@ -72,16 +87,17 @@ final class ArrowFile implements SourceFile {
         try (InputStream input = Files.newInputStream(path)) {
             return Arrays.equals(input.readNBytes(FILE_PREFIX.length), FILE_PREFIX)
                     ? new ArrowFileReader(channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE)
-                    : new ArrowStreamReader(channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE);
+                    : new ArrowStreamReader(
+                            new StreamMessageReader(channel, session.getAllocator()),
+                            session.getAllocator(),
+                            CommonsCompressionFactory.INSTANCE);
         }
     }
 
     private Iterator<RowSource.Batch> scanColumns(List<Column> selected) {
-        SeekableByteChannel channel;
         ArrowReader reader;
         try {
-            channel = Files.newByteChannel(path);
-            reader = openReader(channel);
+            reader = openReader(Files.newByteChannel(path));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -92,9 +108,7 @@ final class ArrowFile implements SourceFile {
             protected RowSource.@Nullable Batch computeNext() {
                 try {
                     if (!reader.loadNextBatch()) {
-                        if (reader instanceof ArrowStreamReader) {
-                            checkEndOfStream(channel);
-                        }
+
                         reader.close();
                         return endOfData();
                     }
@@ -109,15 +123,43 @@ final class ArrowFile implements SourceFile {
         };
     }
 
-    /** The reader ignores what follows an end-of-stream marker, and takes part of a 4-byte message prefix for the end. */
-    private static void checkEndOfStream(SeekableByteChannel channel) throws IOException {
-        if (channel.position() < channel.size()) {
-            throw new IOException("the stream ends at byte %s of %s; expected one stream in each file"
-                    .formatted(channel.position(), channel.size()));
+    /** Arrow's reader ignores what follows an end-of-stream marker, and takes the end of the input for such a marker. */
+    private static final class StreamMessageReader extends MessageChannelReader {
+        private final SeekableByteChannel channel;
+
+        StreamMessageReader(SeekableByteChannel channel, BufferAllocator allocator) {
+            super(new ReadChannel(channel), allocator);
+            this.channel = channel;
         }
-        if (channel.size() % Integer.BYTES != 0) {
-            throw new IOException("the stream is truncated at byte " + channel.size());
+
+        @Override
+        public @Nullable MessageResult readNext() throws IOException {
+            if (channel.position() > 0 && channel.size() - channel.position() < Integer.BYTES) {
+                throw new IOException("the stream is truncated at byte " + channel.size()
+                        + "; expected an end-of-stream marker, which a writer adds when it is closed");
+            }
+            MessageResult message = super.readNext();
+            if (message == null && channel.position() < channel.size()) {
+                throw new IOException("the stream ends at byte %s of %s; expected one stream in each file"
+                        .formatted(channel.position(), channel.size()));
+            }
+            return message;
         }
+    }
+
+    /** Arrow's reader omits the byte order from the schema that it returns. */
+    private static Schema readSchemaMessage(SeekableByteChannel channel, ArrowReader reader) throws IOException {
+        if (reader instanceof ArrowStreamReader) {
+            return (Schema) MessageSerializer.readMessage(new ReadChannel(channel.position(0)))
+                    .getMessage()
+                    .header(new Schema());
+        }
+        long footerEnd = channel.size() - FILE_PREFIX.length - Integer.BYTES;
+        int footerBytes =
+                new LittleEndianDataInputStream(Channels.newInputStream(channel.position(footerEnd))).readInt();
+        byte[] footer = Channels.newInputStream(channel.position(footerEnd - footerBytes))
+                .readNBytes(footerBytes);
+        return Footer.getRootAsFooter(ByteBuffer.wrap(footer)).schema();
     }
 
     private VectorSchemaRoot convertBatch(ArrowReader reader, List<Column> selected) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.google.common.base.CharMatcher;
 import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.FormulaEscape;
 import io.varve.sql.internal.query.SqlText;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
  */
 final class CsvCopy extends CsvRange.RecordHandler {
     private static final int MAX_ROW_CHARACTERS = 16 << 20;
+    private static final CharMatcher QUOTED_CHARACTER = CharMatcher.anyOf(",;|\"\t\r\n");
     private static final int FLUSH_BYTES = 128 << 10;
     private static final byte[] HEX_DIGITS = "0123456789ABCDEF".getBytes(UTF_8);
 
@@ -43,6 +45,9 @@ final class CsvCopy extends CsvRange.RecordHandler {
     int usedFieldCount;
 
     long blankRowCount;
+    boolean hasEscapedFormula;
+    /** Whether a field is quoted that an export would not quote. */
+    boolean hasOptionalQuotes;
 
     private final CsvHeader header;
     private final Path pathPrefix;
@@ -168,6 +173,9 @@ final class CsvCopy extends CsvRange.RecordHandler {
             usedFieldCount = index + 1;
         }
         int start = keepsExactText ? offset : offset + FormulaEscape.getEscapeLength(buffer, offset, length);
+        hasEscapedFormula |= start > offset;
+        hasOptionalQuotes = hasOptionalQuotes
+                || (isQuoted && length > 0 && QUOTED_CHARACTER.matchesNoneOf(CharBuffer.wrap(buffer, offset, length)));
         // A field without a comma adds nothing to a column that is known to have decimal points.
         if ((separators[index] & NumberSeparators.DECIMAL_POINT) == 0 || isQuoted || header.delimiter() != ',') {
             separators[index] |= NumberSeparators.classifyText(buffer, start, end);

@@ -5,6 +5,7 @@ import static io.varve.sql.internal.importer.NumberSeparators.DECIMAL_COMMA;
 import static io.varve.sql.internal.importer.NumberSeparators.DECIMAL_POINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.varve.sql.file.ImportOptions;
@@ -125,6 +126,39 @@ final class CsvFile implements SourceFile {
                             .formatted(first.line(), first.value(), column.name()));
         }
         return column;
+    }
+
+    /** Only an export quotes every name but no other plain text. In any other file, an apostrophe may be part of the value. */
+    @Override
+    public void checkValues() throws IOException {
+        boolean isExport = header.isExportHeader() && copies.stream().noneMatch(copy -> copy.hasOptionalQuotes);
+        boolean hasEscapedFormula = copies.stream().anyMatch(copy -> copy.hasEscapedFormula)
+                || header.names().stream()
+                        .map(String::strip)
+                        .anyMatch(name -> !removeEscape(name).equals(name));
+        if (isExport || options.unescapesFormulas() || !hasEscapedFormula) {
+            return;
+        }
+        file.readRecords(header.line() - 1, header.delimiter(), new CsvRange.RecordHandler() {
+            @Override
+            protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+                String field = new String(buffer, offset, length);
+                String text = getLine() == header.line() ? field.strip() : field;
+                if (!removeEscape(text).equals(text)) {
+                    throw createError(
+                            "has the ambiguous text %s in column '%s'; pass --exact-text to keep its first apostrophe, or --unescape-formulas to remove it"
+                                    .formatted(
+                                            Ascii.truncate(text, 200, "..."),
+                                            columns.get(index).name()));
+                }
+            }
+
+            @Override
+            protected Boolean buildRecord() {
+                return true;
+            }
+        });
+        throw new TableException("the file changed during the import");
     }
 
     @Override

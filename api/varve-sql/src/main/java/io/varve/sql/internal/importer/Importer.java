@@ -70,6 +70,9 @@ public final class Importer {
                 options.getDateFormat() == null || options.getDateFormat().matches("(?s).*%-?[YyGcx].*"),
                 "--date-format '%s' has no year; expected %Y or %y",
                 options.getDateFormat());
+        checkArgument(
+                !options.keepsExactText() || !options.unescapesFormulas(),
+                "An import takes --exact-text or --unescape-formulas, not both");
         session.execute("SET threads = " + THREAD_COUNT + "; SET memory_limit = '" + MEMORY_LIMIT
                 + "'; SET enable_external_file_cache = false; SET GLOBAL parquet_metadata_cache = true");
         for (String name : fileNames) {
@@ -115,6 +118,13 @@ public final class Importer {
     public TableAppender appendFiles(
             Optional<TableSchema> tableSchema, Function<TableSchema, TableAppender> appenders, LongConsumer progress)
             throws IOException {
+        for (InputFile file : files) {
+            try {
+                file.source().checkValues();
+            } catch (IOException | RuntimeException e) {
+                throw InputFile.describeFailure(file.name(), e);
+            }
+        }
         if (tableSchema.isPresent()) {
             return appendRows(selectColumns(tableSchema.get()), name -> true, false, appenders, progress);
         }
@@ -257,7 +267,7 @@ public final class Importer {
                 new ValueConverter("'varve_inexact_value:' || '" + index + ":'", options.getDateFormat());
         return source == null
                 ? ValueConverter.formatNull(target.type())
-                : converter.formatConversion(source, target.type());
+                : converter.formatColumn(source, target.type());
     }
 
     private static RefusedValueException describeInexactValue(InputFile file, Column column, String value)

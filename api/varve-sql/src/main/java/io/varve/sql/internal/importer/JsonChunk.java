@@ -79,6 +79,12 @@ final class JsonChunk {
                 state.tokens.add(token);
                 copy.writeFieldName(token == JsonToken.VALUE_STRING ? state.stringField : state.jsonField);
                 reader.copyValueAsString(copy);
+                String escapedText = token == JsonToken.VALUE_STRING ? reader.findEscapedText() : null;
+                if (escapedText != null) {
+                    // A column of the type JSON keeps this text.
+                    copy.writeFieldName(state.jsonField);
+                    copy.writeString(escapedText);
+                }
             }
         }
         copy.writeEndObject();

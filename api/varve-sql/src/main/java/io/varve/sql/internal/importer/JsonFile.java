@@ -176,7 +176,7 @@ final class JsonFile implements SourceFile {
                         ? (isString ? key.stringField : key.jsonField).getValue()
                         : "coalesce(%s, %s)".formatted(key.stringField, key.jsonField),
                 null,
-                "coalesce(to_json(%s), %s::JSON)".formatted(key.stringField, key.jsonField),
+                "coalesce(%s::JSON, to_json(%s))".formatted(key.jsonField, key.stringField),
                 false,
                 false,
                 isString ? ~ValueKind.TEMPORAL : 0,

@@ -6,6 +6,7 @@ import io.varve.sql.internal.query.ValueSql;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.TableException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.util.ArrayList;
@@ -88,6 +89,12 @@ final class ParquetFile implements SourceFile {
         return stored.type().equals(ColumnType.BIGINT)
                 ? SourceColumn.ofTyped(column.name(), ValueSql.ofColumn(stored))
                 : column;
+    }
+
+    @Override
+    public void checkValues() throws IOException {
+        ParquetPages.verifyChecksums(path);
+        ParquetCalendar.checkDates(session, path, this, schema);
     }
 
     @Override

@@ -39,6 +39,9 @@ interface SourceFile {
         return column;
     }
 
+    /** Throws {@link TableException} if the relation may have another value than the file means. */
+    default void checkValues() throws IOException {}
+
     /** Throws {@link TableException} if a row omits a column of the file, which it would import as null. */
     default void checkWholeRows() throws IOException {}
 

@@ -18,7 +18,7 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
 
     static final String ANY_NUMBER = POSITIONAL_NUMBER + "([eE][-+]?\\d+)?|(?i:nan|-?inf(inity)?)";
     private static final String DATE = "\\d{4}(-\\d\\d-|/\\d\\d/)\\d\\d";
-    private static final String OFFSET = "(Z| UTC|[-+]\\d\\d(:?\\d\\d)?)";
+    private static final String OFFSET = "(Z| UTC|" + DateFormat.OFFSET + ")";
     private static final Pattern UNSEPARATED_FORMAT = Pattern.compile("(?=.*%[Yymd]%[Yymd])(%[YymdHMS]|[^%])*");
 
     String formatConversion(ColumnType type) {
@@ -98,7 +98,7 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
         if (dateFormat == null || hasOffset != Ascii.toLowerCase(dateFormat).contains("%z")) {
             return iso;
         }
-        String parsed = "try_strptime(%s, %s)".formatted(text, SqlText.quoteString(dateFormat));
+        String parsed = "varve_parsed";
         // strptime reads words such as 'epoch' as the year 1900, and lets %Y match fewer than four digits.
         String isExact =
                 "TRY(%s = %s) AND regexp_matches(%s, '\\d') AND (year(%2$s) >= 1000 OR contains(%3$s, lpad(year(%2$s)::VARCHAR, 4, '0')))"
@@ -107,7 +107,13 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
             // Without separators, a short field takes digits of the next: 271225 would be 2712-02-05.
             isExact += " AND strftime(%s, %s) = trim(%s)".formatted(parsed, SqlText.quoteString(dateFormat), text);
         }
-        return "coalesce(%s, %s)".formatted(formatIf(isExact, formatCast(parsed, type)), iso);
+        return "coalesce(%s, %s)"
+                .formatted(
+                        SqlText.formatBinding(
+                                parsed,
+                                new DateFormat(dateFormat).formatParse(text),
+                                formatIf(isExact, formatCast(parsed, type))),
+                        iso);
     }
 
     private static String formatTimePattern(int fractionDigitCount, boolean requiresSeconds) {

@@ -8,6 +8,7 @@ import io.varve.table.ColumnType;
 import io.varve.table.ColumnType.Kind;
 import java.util.EnumSet;
 import java.util.List;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,17 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
         return target.equals(ColumnType.BLOB) ? "NULL::BLOB" : "NULL::VARCHAR";
     }
 
-    String formatConversion(SourceColumn source, ColumnType target) {
+    String formatColumn(SourceColumn source, ColumnType target) {
+        ColumnType type = source.type();
+        if (type == null || type.equals(target) || source.value().equals(SqlText.quoteName(source.name()))) {
+            return formatConversion(source, target);
+        }
+        // A computed value may call error(), which DuckDB refuses within the TRY of a conversion.
+        return SqlText.formatBinding(
+                "varve_source", source.value(), formatPart(new ValueSql("varve_source", type), target));
+    }
+
+    private String formatConversion(SourceColumn source, ColumnType target) {
         ColumnType type = source.type();
         if (ColumnType.NULL.equals(type)) {
             return formatNull(target);
@@ -147,8 +158,9 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
             return parsed;
         }
         if (target.getKind() == Kind.DECIMAL) {
-            return "CASE WHEN %1$s = trunc(%1$s) THEN TRY_CAST(TRY_CAST(%1$s AS HUGEINT) AS %2$s) ELSE %3$s END"
-                    .formatted(value, target, parsed);
+            // A float has as many decimals as it has bits after the point.
+            return "CASE WHEN TRY(%1$s::DOUBLE * pow(2, %4$s) %% 1 = 0) THEN TRY_CAST(printf('%%.%4$sf', %1$s) AS %2$s) ELSE %3$s END"
+                    .formatted(value, target, parsed, ((ArrowType.Decimal) target.getArrowType()).getScale());
         }
         return "CASE WHEN TRY_CAST(TRY_CAST(%1$s AS %2$s) AS %3$s) = %1$s THEN TRY_CAST(%1$s AS %2$s) END"
                 .formatted(value, target, type);

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * splits at several, also needs quotes around semicolons, tabs and vertical bars.
  */
 final class CsvExporter {
-    private static final String NULL_ROW_ERROR = "varve_null_row";
+    private static final String UNQUOTED_HEADER_ERROR = "varve_unquoted_header";
     private static final String DECIMAL_COMMA_ERROR = "varve_decimal_comma";
     private static final String DECIMAL_COMMA_FIELD = "\"'?[ -]*[\\d.]+,\\d+ *\"";
     private static final String NEEDS_QUOTES = "[,;|\"\\t\\r\\n]|^$";
@@ -35,7 +35,10 @@ final class CsvExporter {
      */
     static void exportRows(
             SqlSession session, String relation, List<Column> columns, Path file, boolean keepsExactText) {
-        boolean quotesHeader = columns.stream().map(Column::name).anyMatch(NAME_NEEDS_QUOTES.asPredicate());
+        boolean quotesHeader = columns.stream()
+                .map(Column::name)
+                .anyMatch(
+                        NAME_NEEDS_QUOTES.asPredicate().or(name -> !keepsExactText && FormulaEscape.needsEscape(name)));
         boolean padsNumbers = false;
         // The export starts again at the first row that an import would misread or refuse in the current form.
         while (true) {
@@ -50,7 +53,7 @@ final class CsvExporter {
                 String message = String.valueOf(e.getMessage());
                 if (!padsNumbers && message.contains(DECIMAL_COMMA_ERROR)) {
                     padsNumbers = true;
-                } else if (quotesHeader || !message.contains(NULL_ROW_ERROR)) {
+                } else if (quotesHeader || !message.contains(UNQUOTED_HEADER_ERROR)) {
                     throw e;
                 }
                 quotesHeader = true;
@@ -58,11 +61,15 @@ final class CsvExporter {
         }
     }
 
-    /** A quoted header marks lines of only commas as rows of nulls. Beside text such as "3,5", the number 1.200 is ambiguous. */
+    /**
+     * A quoted header marks lines of only commas as rows of nulls, and apostrophes as escapes. Beside text such as "3,5", the
+     * number 1.200 is ambiguous unless it is padded.
+     */
     private static String formatLines(
             String relation, List<Column> columns, boolean quotesHeader, boolean padsNumbers, boolean keepsExactText) {
         String line = IntStream.range(0, columns.size())
-                .mapToObj(index -> formatField("#" + (index + 1), columns.get(index), padsNumbers, keepsExactText))
+                .mapToObj(index ->
+                        formatField("#" + (index + 1), columns.get(index), quotesHeader, padsNumbers, keepsExactText))
                 .collect(Collectors.joining(", ',', ", "concat(", ")"));
         return "SELECT CASE WHEN %s THEN error('%s') WHEN %s THEN error('%s') ELSE line END FROM (SELECT %s AS line FROM %s)"
                 .formatted(
@@ -72,17 +79,24 @@ final class CsvExporter {
                                         + SqlText.quoteString(DECIMAL_COMMA_FIELD) + ")",
                         DECIMAL_COMMA_ERROR,
                         quotesHeader ? "false" : "strlen(line) < " + columns.size(),
-                        NULL_ROW_ERROR,
+                        UNQUOTED_HEADER_ERROR,
                         line,
                         relation);
     }
 
-    private static String formatField(String value, Column column, boolean padsNumbers, boolean keepsExactText) {
+    private static String formatField(
+            String value, Column column, boolean quotesHeader, boolean padsNumbers, boolean keepsExactText) {
         String text = new ValueSql(value, column.type()).formatText();
         if (PLAIN_TYPE.matcher(column.type().name()).matches()) {
             return padsNumbers ? "regexp_replace(" + text + ", '^(-?\\d+[.]\\d{3})$', '\\10')" : text;
         }
-        String escaped = keepsExactText ? text : FormulaEscape.formatEscape(text);
+        String escaped = text;
+        if (!keepsExactText) {
+            escaped = quotesHeader
+                    ? FormulaEscape.formatEscape(text)
+                    : "if(%s, error('%s'), %s)"
+                            .formatted(FormulaEscape.formatNeedsEscape(text), UNQUOTED_HEADER_ERROR, text);
+        }
         return "if(regexp_matches(%s, '%s'), %s, %s)".formatted(text, NEEDS_QUOTES, formatQuoted(escaped), escaped);
     }
 

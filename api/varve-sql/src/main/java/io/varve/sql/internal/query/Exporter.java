@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Writes all rows of a table or a query to a file, in order. */
@@ -43,28 +44,42 @@ public final class Exporter {
         } else {
             session.createView("source", table.getSchema(), rows, 0);
             String relation = format == FileFormat.JSON || format == FileFormat.JSONL
-                    ? refuseJsonNulls("source", table.getSchema())
+                    ? refuseAlteredJson("source", table.getSchema())
                     : "source";
             exportRelation(session, relation, table.getSchema(), format, file, keepsExactText);
         }
     }
 
-    /** Returns a relation that fails at the JSON value null, which an import of a JSON file would read as SQL's null. */
-    private static String refuseJsonNulls(String relation, TableSchema schema) {
+    /** Returns a relation that fails at a JSON value which an import of a JSON file would not restore. */
+    private static String refuseAlteredJson(String relation, TableSchema schema) {
+        String advice = "; export CSV, Parquet or Arrow, or use 'varve sql --format' to ";
+        return refuseJsonValues(
+                refuseJsonValues(
+                        relation,
+                        schema,
+                        part -> part.sql() + "::VARCHAR = 'null'",
+                        "the JSON value null, which a JSON file cannot distinguish from SQL's null" + advice
+                                + "write both as null"),
+                schema,
+                part -> "regexp_matches(" + part.sql() + ", '^\\s|[\\r\\n]|\\s$')",
+                "a JSON value with a line break or surrounding whitespace, which a JSON file cannot keep" + advice
+                        + "write spaces instead");
+    }
+
+    /** DuckDB also accepts trailing commas, and spellings such as nan and inf, which would make the whole file invalid. */
+    private static String formatIsNonStandard(ValueSql json) {
+        return "regexp_matches(regexp_replace(" + json.sql()
+                + ", '\"(\\\\.|[^\"\\\\])*\"|Infinity|(^|[^-])NaN', '0', 'g'), '(?i),\\s*[\\]}]|nan|inf')";
+    }
+
+    private static String refuseJsonValues(
+            String relation, TableSchema schema, Function<ValueSql, String> isRefused, String description) {
         String checks = schema.columns().stream()
                 .filter(column -> column.type().containsType(ColumnType.JSON::equals))
-                .map(
-                        column -> "WHEN %s THEN error(%s) "
-                                .formatted(
-                                        ValueSql.ofColumn(column)
-                                                .formatAnyPart(
-                                                        ColumnType.JSON,
-                                                        part -> "regexp_full_match(" + part.sql()
-                                                                + ", '\\s*null\\s*')"),
-                                        SqlText.quoteString(
-                                                "column '" + column.name()
-                                                        + "' has the JSON value null, which a JSON file cannot distinguish from SQL's null; "
-                                                        + "export CSV, Parquet or Arrow, or use 'varve sql --format' to write both as null")))
+                .map(column -> "WHEN %s THEN error(%s) "
+                        .formatted(
+                                ValueSql.ofColumn(column).formatAnyPart(ColumnType.JSON, isRefused),
+                                SqlText.quoteString("column '" + column.name() + "' has " + description)))
                 .collect(Collectors.joining());
         return checks.isEmpty() ? relation : "(FROM " + relation + " WHERE CASE " + checks + "ELSE true END)";
     }
@@ -108,16 +123,21 @@ public final class Exporter {
             Path file,
             boolean keepsExactText) {
         List<Column> columns = schema.columns();
+        String jsonRelation = refuseJsonValues(
+                relation,
+                schema,
+                Exporter::formatIsNonStandard,
+                "a JSON value with a trailing comma, nan or inf, which a JSON file cannot have; export CSV, Parquet or Arrow");
         switch (format) {
             case CSV -> CsvExporter.exportRows(session, relation, columns, file, keepsExactText);
             case JSON ->
                 copyRows(
                         session,
                         formatJsonObject(columns),
-                        relation,
+                        jsonRelation,
                         file,
                         RAW_LINES + ", PREFIX '[\n', NEW_LINE ',\n', SUFFIX '\n]\n'");
-            case JSONL -> copyRows(session, formatJsonObject(columns), relation, file, RAW_LINES);
+            case JSONL -> copyRows(session, formatJsonObject(columns), jsonRelation, file, RAW_LINES);
             case PARQUET ->
                 copyRows(
                         session,

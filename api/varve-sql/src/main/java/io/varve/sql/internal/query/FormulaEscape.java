@@ -17,8 +17,15 @@ public final class FormulaEscape {
 
     /** Returns an SQL expression for the escaped value of the expression {@code text}. */
     static String formatEscape(String text) {
-        return "if(regexp_matches(%1$s, %2$s), '''' || %1$s, %1$s)"
-                .formatted(text, SqlText.quoteString("^" + FORMULA_PREFIX));
+        return "if(%s, '''' || %2$s, %2$s)".formatted(formatNeedsEscape(text), text);
+    }
+
+    static String formatNeedsEscape(String text) {
+        return "regexp_matches(%s, %s)".formatted(text, SqlText.quoteString("^" + FORMULA_PREFIX));
+    }
+
+    static boolean needsEscape(String text) {
+        return ESCAPED_PREFIX.matcher("'" + text).lookingAt();
     }
 
     /** Returns how many characters to remove from the start of a field to restore its value: 0 or 1. */

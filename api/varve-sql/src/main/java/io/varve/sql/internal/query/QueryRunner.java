@@ -1,5 +1,7 @@
 package io.varve.sql.internal.query;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryRunner {
     private static final ObjectMapper JSON = new ObjectMapper()
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS.mappedFeature());
     private static final Pattern NATIVE_TYPE =
             Pattern.compile("BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\\(\\d+,\\d+\\)");
@@ -78,16 +81,22 @@ public final class QueryRunner {
                     List<@Nullable Object> row = new ArrayList<>();
                     for (ResultColumn column : columns) {
                         Object value = result.getObject(row.size() + 1);
-                        row.add(
-                                column.isJson() && value instanceof String text
-                                        ? JSON.readValue(text, Object.class)
-                                        : value);
+                        row.add(column.isJson() && value instanceof String text ? parseJson(text) : value);
                     }
                     return row;
-                } catch (SQLException | IOException e) {
+                } catch (SQLException e) {
                     throw new SqlSession.FetchException(e);
                 }
             }
         };
+    }
+
+    /** A value that lists and maps cannot hold, as with a repeated key or DuckDB's extensions of JSON, stays text. */
+    private static @Nullable Object parseJson(String text) {
+        try {
+            return JSON.readValue(text, Object.class);
+        } catch (JsonProcessingException e) {
+            return text;
+        }
     }
 }

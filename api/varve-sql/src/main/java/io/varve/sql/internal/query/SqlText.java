@@ -28,4 +28,9 @@ public final class SqlText {
     public static String quoteInputPath(Path path) {
         return quoteString(path.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
     }
+
+    /** Returns an expression that evaluates {@code value} once, and then {@code body}, in which it has the {@code name}. */
+    public static String formatBinding(String name, String value, String body) {
+        return "list_transform([%s], lambda %s: %s)[1]".formatted(value, name, body);
+    }
 }

@@ -64,7 +64,10 @@ public record ValueSql(String sql, ColumnType type) {
                         .formatted(
                                 getField(0).sql,
                                 joinFields(1, " ", index -> "WHEN " + (index - 1) + " THEN " + formatJsonField(index)));
-            case UNSUPPORTED -> "to_json(" + sql + ")::VARCHAR";
+            case UNSUPPORTED ->
+                type.name().contains("VARIANT") || type.name().contains("DECIMAL")
+                        ? formatUnlessNull(sql + "::VARIANT::JSON::VARCHAR")
+                        : "to_json(" + sql + ")::VARCHAR";
             default -> "to_json(" + sql + "::VARCHAR)::VARCHAR";
         };
     }
