@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 import xxhash
 
+from varve._binding import ClusterBinding
 from varve._budget import RetryBudget
 from varve._connection import Connection, Credentials, create_failure_response
 from varve.errors import TRANSIENT_CODES, create_rejection
 from varve.v1 import failure_pb2 as failures
-from varve.v1.cluster_pb2 import GetClusterStatus
+from varve.v1.cluster_pb2 import GetClusterStatus, ShardFilter
 from varve.v1.service_pb2 import Request, Response
 
 _MAX_REQUEST_BYTES = 64 << 20
@@ -36,6 +37,9 @@ class Router:
         self._credentials = credentials
         self._connections: dict[str, Connection] = {}
         self._leader_addresses: list[str] = []
+        self._binding = ClusterBinding(endpoints)
+        # The addresses whose last attempt was undelivered or denied. Another cluster may listen there.
+        self._failed_addresses: set[str] = set()
         self._fallback_index = -1
         self._discovery: asyncio.Task[None] | None = None
         self._budget = RetryBudget()
@@ -68,6 +72,14 @@ class Router:
         if size > _MAX_REQUEST_BYTES:
             message = f"Request size in bytes is {size}; the limit is {_MAX_REQUEST_BYTES}"
             return Reply(create_failure_response(failures.INVALID_ARGUMENT, message), False)
+        if not self._binding.is_bound and not request.HasField("get_cluster_status"):
+            # Otherwise the client could not tell in which cluster an unanswered attempt ran.
+            probe = Request(get_cluster_status=GetClusterStatus(filter=ShardFilter()))
+            status, _ = await self.send_request(probe, deadline)
+            if status.HasField("failure"):
+                is_uncertain = status.failure.outcome_class == failures.UNCERTAIN
+                code = failures.UNREACHABLE if is_uncertain else status.failure.code
+                return Reply(create_failure_response(code, status.failure.message), False)
         database_hash = xxhash.xxh3_64_intdigest(request.database.encode())
         attempt_timeout = _FIRST_ATTEMPT_TIMEOUT_SECONDS + size / _MIN_BYTES_PER_SECOND
         backoff = _MIN_BACKOFF_SECONDS
@@ -77,7 +89,7 @@ class Router:
             connection = self._select_connection(database_hash, failed_address)
             timeout = min(attempt_timeout, deadline - time.monotonic())
             request.timeout_ms = max(1, int(1000 * timeout))
-            response = await connection.send_request(request, size, timeout)
+            response = await self._send_attempt(connection, request, size, timeout)
             if response.leader_address and self._leader_addresses:
                 self._leader_addresses[database_hash % len(self._leader_addresses)] = response.leader_address
             failure = response.failure if response.HasField("failure") else None
@@ -108,6 +120,20 @@ class Router:
             task.cancel()
         await asyncio.gather(*(connection.close() for connection in self._connections.values()))
 
+    async def _send_attempt(self, connection: Connection, request: Request, size: int, timeout: float) -> Response:
+        address = connection.address
+        self._binding.set_receiver(request, address)
+        response = await connection.send_request(request, size, timeout)
+        response = self._binding.verify_response(request, address, response)
+        if response.failure.code not in (failures.UNREACHABLE, failures.UNAUTHENTICATED):
+            self._failed_addresses.discard(address)
+            return response
+        self._failed_addresses.add(address)
+        # A node that refuses the token may be another cluster's, so its denial is final only if no endpoint is left.
+        if self._binding.is_bound and not self._failed_addresses.issuperset(self._endpoints):
+            return create_failure_response(failures.UNREACHABLE, response.failure.message)
+        return response
+
     def _select_connection(self, database_hash: int, failed_address: str | None) -> Connection:
         if self._leader_addresses:
             address = self._leader_addresses[database_hash % len(self._leader_addresses)]
@@ -117,7 +143,8 @@ class Router:
                     return leader
         elif self._discovery is None or self._discovery.done():
             self._discovery = asyncio.create_task(self._discover_leaders())
-        ready = [other for other in self._connections.values() if other.is_ready and other.address != failed_address]
+        excluded = {failed_address, *self._failed_addresses}
+        ready = [other for other in self._connections.values() if other.is_ready and other.address not in excluded]
         if ready:
             return random.choice(ready)
         addresses = list(dict.fromkeys(filter(None, self._endpoints + self._leader_addresses)))

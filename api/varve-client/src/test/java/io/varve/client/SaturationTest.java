@@ -257,7 +257,8 @@ class SaturationTest {
         environment.await(database.newCommit().commitAsync());
 
         assertThat(cluster.getAttempts(GET_CLUSTER_STATUS))
-                .extracting(Attempt::request)
+                .extracting(
+                        attempt -> attempt.request().toBuilder().clearReceiver().build())
                 .containsOnly(Requests.newProbe(List.of(0)));
     }
 

@@ -8,6 +8,7 @@ import io.varve.engine.index.IndexCache;
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.store.StoreLocation;
 import io.varve.engine.store.ZoneOpener;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
@@ -16,10 +17,15 @@ import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.NodeIdentity;
+import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.membership.ControlLoop;
+import io.varve.server.membership.KnownNodes;
+import io.varve.server.membership.PeerVerifier;
 import io.varve.server.monitoring.MonitoredNode;
 import io.varve.server.placement.Coordinator;
 import io.varve.server.placement.NodeHealth;
@@ -45,6 +51,8 @@ public final class Node implements RequestHandler, MonitoredNode {
     private final ControlLoop loop;
     private final Coordinator coordinator;
     private final RequestRouter router;
+    private final PeerVerifier peerVerifier;
+    private final IdentityCheck identityCheck;
     private final int shardCount;
     private final String storeUri;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -60,7 +68,23 @@ public final class Node implements RequestHandler, MonitoredNode {
                 shardCount);
         Environment environment = runtime.environment();
         id = HexFormat.of().toHexDigits(environment.getRandom().nextLong());
-        loop = new ControlLoop(environment, runtime.controlLoop(), runtime.controlTransport());
+        StoreLocation location =
+                StoreLocation.resolveUri(storeUri, options.engineOptions().logStores());
+        String storeId = StoreLocation.computeStoreId(location.uri());
+        KnownNodes knownNodes = new KnownNodes();
+        peerVerifier = new PeerVerifier(id, knownNodes);
+        identityCheck = new IdentityCheck(
+                NodeIdentity.newBuilder()
+                        .setClusterId(
+                                HexFormat.of().toHexDigits(identity.format().clusterId()))
+                        .setStoreId(storeId)
+                        .setNodeId(id)
+                        .build(),
+                knownNodes,
+                environment,
+                identity.creationTimeMillis());
+        loop = new ControlLoop(
+                environment, runtime.controlLoop(), peerVerifier.wrapTransport(runtime.controlTransport()));
         TimedStore timedStore = new TimedStore(runtime.store(), loop);
         store = new StoreClient(timedStore, identity.format(), environment, ZoneOpener.forStore(runtime.store()));
         ShardContext context = new ShardContext(
@@ -75,13 +99,15 @@ public final class Node implements RequestHandler, MonitoredNode {
                 .setAddress(runtime.address())
                 .setHttpAddress(runtime.httpAddress())
                 .setPid(runtime.pid())
+                .setStoreId(storeId)
                 .build();
         coordinator = new Coordinator(
                 loop,
-                runtime.dataTransport(),
+                peerVerifier.wrapTransport(runtime.dataTransport()),
                 context,
                 timedStore,
                 self,
+                knownNodes,
                 shardCount,
                 options.failureTimeout(),
                 options.placementOptions(),
@@ -140,6 +166,12 @@ public final class Node implements RequestHandler, MonitoredNode {
 
     @Override
     public CompletableFuture<Response> handle(Request request) {
+        return request.hasPeer()
+                ? dispatchRequest(request)
+                : identityCheck.verifyReceiver(request, this::dispatchRequest);
+    }
+
+    private CompletableFuture<Response> dispatchRequest(Request request) {
         int shard;
         try {
             RequestValidator.validateRequest(request);
@@ -148,18 +180,33 @@ public final class Node implements RequestHandler, MonitoredNode {
                         Failures.newResponse(FailureCode.UNREACHABLE, "Node " + id + " has stopped"));
             }
             if (request.hasPeer()) {
-                return coordinator.handlePeerRequest(request.getPeer());
+                return peerVerifier.verifySender(store, request.getPeer(), this::handlePeerRequest);
             }
             if (request.hasGetClusterStatus()) {
-                return CompletableFuture.completedFuture(Response.newBuilder()
-                        .setCluster(Requests.filterStatus(getStatus(), request.getGetClusterStatus()))
-                        .build());
+                return reportStatus(request.getGetClusterStatus());
             }
             shard = Requests.getShard(request, shardCount);
         } catch (IllegalArgumentException e) {
             return ErrorResponses.rejectRequest(e);
         }
         return router.routeRequest(shard, request);
+    }
+
+    private CompletableFuture<Response> handlePeerRequest(PeerRequest request) {
+        try {
+            return coordinator.handlePeerRequest(request);
+        } catch (IllegalArgumentException e) {
+            return ErrorResponses.rejectRequest(e);
+        }
+    }
+
+    private CompletableFuture<Response> reportStatus(GetClusterStatus request) {
+        CompletableFuture<Long> recordWrite =
+                request.getWriteRecord() ? coordinator.advanceRecord() : CompletableFuture.completedFuture(0L);
+        return recordWrite.thenApply(sequence -> Response.newBuilder()
+                .setCluster(
+                        Requests.filterStatus(getStatus(), request).toBuilder().setRecordSequence(sequence))
+                .build());
     }
 
     /** Hands over all shards, lets forwarded requests finish and stops. The future completes within a bounded time. */

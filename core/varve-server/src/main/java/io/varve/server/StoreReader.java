@@ -17,8 +17,11 @@ import io.varve.protocol.runtime.ConcurrencyLimiter;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.NodeIdentity;
+import io.varve.protocol.v1.NodeRecord;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.server.membership.NodeRecords;
 import io.varve.server.routing.BlockReader;
 import io.varve.server.routing.ErrorResponses;
 import io.varve.storage.ObjectStore;
@@ -105,12 +108,31 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
 
     @Override
     public CompletableFuture<Response> handle(Request request) {
+        String expectedId = request.getReceiver().getClusterId();
+        if (!expectedId.isEmpty() && !expectedId.equals(getClusterId())) {
+            return refuseRequest(
+                    FailureCode.WRONG_CLUSTER,
+                    "The store reader has cluster id " + getClusterId() + "; expected " + expectedId);
+        }
+        CompletableFuture<Response> result = dispatchRequest(request);
+        return request.hasReceiver()
+                ? result.thenApply(response -> response.toBuilder()
+                        .setResponder(NodeIdentity.newBuilder().setClusterId(getClusterId()))
+                        .build())
+                : result;
+    }
+
+    private CompletableFuture<Response> dispatchRequest(Request request) {
         if (store.isClosed()) {
             return refuseRequest(FailureCode.UNREACHABLE, "The store reader is closed");
         }
         if (request.hasGetClusterStatus()) {
-            return CompletableFuture.completedFuture(
-                    Response.newBuilder().setCluster(describeCluster()).build());
+            return NodeRecords.readRecord(store, request.getReceiver().getNodeId())
+                    .thenApply(record -> Response.newBuilder()
+                            .setCluster(describeCluster(
+                                    record.map(NodeRecord::getSequence).orElse(0L)))
+                            .build())
+                    .exceptionally(ErrorResponses::describeStoreError);
         }
         int shard;
         try {
@@ -147,10 +169,14 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
         return CompletableFuture.completedFuture(Failures.newResponse(code, message));
     }
 
-    /** Lists the shards, without nodes or leaders. */
-    private ClusterDescriptor describeCluster() {
-        ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder()
-                .setClusterId(HexFormat.of().toHexDigits(store.getFormat().clusterId()));
+    private String getClusterId() {
+        return HexFormat.of().toHexDigits(store.getFormat().clusterId());
+    }
+
+    /** Lists the shards, without nodes or leaders. {@code recordSequence} is that of the node that the request names. */
+    private ClusterDescriptor describeCluster(long recordSequence) {
+        ClusterDescriptor.Builder cluster =
+                ClusterDescriptor.newBuilder().setClusterId(getClusterId()).setRecordSequence(recordSequence);
         for (int shard = 0; shard < shards.size(); shard++) {
             cluster.addShardsBuilder().setShard(shard);
         }

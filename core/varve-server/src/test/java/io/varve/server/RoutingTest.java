@@ -12,6 +12,7 @@ import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.NodeIdentity;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -155,6 +156,7 @@ class RoutingTest {
     void forwardedRequestIsNotForwardedAgain() {
         Request commit = cluster.newCommit(database, BlockCodec.compressBlock(new byte[10])).toBuilder()
                 .setInternal(InternalContext.getDefaultInstance())
+                .setReceiver(NodeIdentity.getDefaultInstance())
                 .build();
 
         assertThat(cluster.callNode(1, commit).getFailure().getCode()).isEqualTo(FailureCode.NOT_LEADER);

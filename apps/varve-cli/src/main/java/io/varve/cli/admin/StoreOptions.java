@@ -1,13 +1,19 @@
 package io.varve.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.cli.command.ClusterOptions;
 import io.varve.cli.command.Plugins;
 import io.varve.client.VarveClient;
+import io.varve.client.internal.routing.StoreVerifier;
+import io.varve.protocol.Requests;
+import io.varve.protocol.v1.Response;
+import io.varve.server.StoreReader;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +37,27 @@ final class StoreOptions {
         try (VarveClient client = cluster.openClient()) {
             String uri = client.getClusterStatus().storeUri();
             checkArgument(!uri.isEmpty(), "The cluster reports no store URI; pass --store");
+            verifyStore(URI.create(uri));
             return URI.create(uri);
+        }
+    }
+
+    /** A {@code file} or loopback URI names another store on each host. */
+    private void verifyStore(URI uri) {
+        Response status = cluster.sendRead(StoreVerifier.requireRecordWrite(Requests.newProbe(List.of())));
+        checkState(
+                status.hasCluster(),
+                "The cluster did not confirm its store; pass --store. %s",
+                status.getFailure().getMessage());
+        try (ObjectStore store = openStore(uri);
+                StoreReader reader = StoreReader.open(store, cluster.getTimeout())) {
+            Response result =
+                    StoreVerifier.verifyStore(reader, status.getCluster()).join();
+            checkState(
+                    !result.hasFailure(),
+                    "Cannot confirm that '%s' is the cluster's store on this host. %s",
+                    uri,
+                    result.getFailure().getMessage());
         }
     }
 

@@ -1,7 +1,14 @@
 package io.varve.cli.command;
 
+import com.google.common.base.Splitter;
 import io.varve.client.VarveClient;
+import io.varve.client.internal.call.OperationFactory;
 import io.varve.node.options.CredentialOptions;
+import io.varve.protocol.Transport;
+import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -41,6 +48,27 @@ public final class ClusterOptions {
 
     VarveClient.Builder newClientBuilder() {
         return VarveClient.builder().timeout(timeout);
+    }
+
+    /** Sends a read that {@link VarveClient} has no method for, with the same re-sends. */
+    public Response sendRead(Request request) {
+        try (SystemEnvironment environment = new SystemEnvironment("varve-client", 1, 1);
+                Transport transport = GrpcTransport.forClient(credentials.getCredentials())) {
+            OperationFactory operations = new OperationFactory(
+                    new OperationFactory.Options(
+                            Splitter.on(',').trimResults().omitEmptyStrings().splitToList(endpoints),
+                            timeout,
+                            timeout,
+                            Long.MAX_VALUE,
+                            null),
+                    environment,
+                    transport);
+            try {
+                return operations.startRead(request).getResponse().join();
+            } finally {
+                operations.close();
+            }
+        }
     }
 
     public VarveClient openClient() {

@@ -14,6 +14,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.store.StoreClock;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
@@ -24,11 +25,16 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The settings that are fixed when a store is initialized. */
-public record ClusterIdentity(ObjectFormat format, int shardCount) {
+/**
+ * The settings that are fixed when a store is initialized.
+ *
+ * @param creationTimeMillis zero if a restore or a release before 0.4.0 created the cluster
+ */
+public record ClusterIdentity(ObjectFormat format, int shardCount, long creationTimeMillis) {
     public static final int MAX_SHARD_COUNT = 4096;
 
     public static final String KEY = "cluster";
@@ -124,13 +130,19 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
                 .thenApply(root -> root.orElseThrow(() -> new MissingObjectException(key)))
                 .thenCompose(root -> root.hasHadLeader()
                         ? CompletableFuture.completedFuture(null)
-                        : createObjects(new StoreClient(store, root.format(), environment), shardCount));
+                        : createObjects(
+                                new StoreClient(store, root.format(), environment),
+                                shardCount,
+                                readLowestClock(client)));
     }
 
     /** Roots are created first, so that a missing root in an initialized store is an error and not an empty shard. */
-    private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount) {
-        ByteString footer =
-                ClusterFooter.newBuilder().setShardCount(shardCount).build().toByteString();
+    private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount, long creationTimeMillis) {
+        ByteString footer = ClusterFooter.newBuilder()
+                .setShardCount(shardCount)
+                .setCreationTimeMs(creationTimeMillis)
+                .build()
+                .toByteString();
         ByteBuffer object = client.getFormat().encodeObject(KEY, ObjectType.CLUSTER, List.of(), footer);
         return Futures.collectResults(IntStream.range(0, shardCount)
                         .mapToObj(shard -> new ShardLog(client, shard).createRoot())
@@ -139,15 +151,25 @@ public record ClusterIdentity(ObjectFormat format, int shardCount) {
                 .thenAccept(token -> {});
     }
 
+    /** A creation time in the future would make the request ids of correct clocks uncertain. */
+    private static long readLowestClock(StoreClient client) {
+        Environment environment = client.getEnvironment();
+        StoreClock.Offset offset = client.getStoreClock().getOffset();
+        return Math.min(
+                environment.currentTimeMillis(),
+                offset == null
+                        ? Long.MAX_VALUE
+                        : TimeUnit.NANOSECONDS.toMillis(environment.nanoTime()) + offset.maxMillis());
+    }
+
     private static ClusterIdentity decodeIdentity(StoredObject object) {
         ObjectFormat format = ObjectFormat.detectFormat(KEY, object);
-        int shardCount = format.decodeFooter(KEY, object)
-                .parse(ObjectType.CLUSTER, ClusterFooter.parser())
-                .getShardCount();
+        ClusterFooter footer = format.decodeFooter(KEY, object).parse(ObjectType.CLUSTER, ClusterFooter.parser());
+        int shardCount = footer.getShardCount();
         if (!isValidShardCount(shardCount)) {
             throw new CorruptObjectException(KEY, "has the invalid shard count " + shardCount);
         }
-        return new ClusterIdentity(format, shardCount);
+        return new ClusterIdentity(format, shardCount, footer.getCreationTimeMs());
     }
 
     private static boolean isValidShardCount(int shardCount) {

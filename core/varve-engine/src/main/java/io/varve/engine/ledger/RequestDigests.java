@@ -119,6 +119,7 @@ public final class RequestDigests {
                     .clearRequestId()
                     .clearLogPosition()
                     .clearClientTimeMs()
+                    .clearMinIssueTimeMs()
                     .clearInternal()
                     .clearTimeoutMs()
                     .clearJob()

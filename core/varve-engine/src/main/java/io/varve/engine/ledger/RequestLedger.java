@@ -61,6 +61,12 @@ public final class RequestLedger {
 
     /** Fails with {@code LEDGER_EXPIRED} if {@code id}, which has no record, may have run after a restored backup (R8). */
     public static void requireAfterRestore(IndexView view, String database, RequestId id, CallerClock clock) {
+        if (clock.precedesCluster(id)) {
+            throw new FailureException(
+                    FailureCode.LEDGER_EXPIRED,
+                    "Request " + id + " was issued at " + Instant.ofEpochMilli(id.getIssueTimeMillis())
+                            + ", before this cluster was created, so it may have run in another cluster");
+        }
         if (RestoreTimes.precedesRestore(view, database, id, clock)) {
             throw newRestoredException(database, id);
         }

@@ -11,16 +11,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientMillis the caller's clock at the start of the call, if the request has it
  * @param leaderTime null without a leader
+ * @param minIssueTimeMillis the creation time of the cluster on the caller's clock, or 0
  */
 public record CallerClock(
-        OptionalLong clientMillis, @Nullable WallTime leaderTime) {
+        OptionalLong clientMillis, @Nullable WallTime leaderTime, long minIssueTimeMillis) {
     /** Leaves each issue time unchanged. */
-    public static final CallerClock NONE = new CallerClock(OptionalLong.empty(), null);
+    public static final CallerClock NONE = new CallerClock(OptionalLong.empty(), null, 0);
 
     public static CallerClock of(Request request, @Nullable WallTime leaderTime) {
         return new CallerClock(
                 request.hasClientTimeMs() ? OptionalLong.of(request.getClientTimeMs()) : OptionalLong.empty(),
-                leaderTime);
+                leaderTime,
+                request.getMinIssueTimeMs());
+    }
+
+    /** Returns whether {@code id} is older than the cluster, and so may have run in another. */
+    public boolean precedesCluster(RequestId id) {
+        return id.getIssueTimeMillis() < minIssueTimeMillis;
     }
 
     /** Returns the issue time of {@code id}, less the lead of the clock that issued it. */

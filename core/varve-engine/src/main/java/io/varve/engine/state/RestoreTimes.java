@@ -26,11 +26,12 @@ public final class RestoreTimes {
                 Counter.newBuilder().setValue(horizon).build());
     }
 
-    /** Returns whether {@code id} was issued before {@code database} or its cluster was restored. */
+    /** Returns whether {@code id} was issued before {@code database} was restored, or its cluster was restored or created. */
     public static boolean precedesRestore(IndexView view, String database, RequestId id, CallerClock clock) {
         long issueTimeMillis = clock.estimateIssueMillis(id);
-        return issueTimeMillis < ShardCounter.RESTORE_HORIZON.get(view)
-                && issueTimeMillis < Math.max(getHorizon(view, ALL_DATABASES), getHorizon(view, database));
+        return clock.precedesCluster(id)
+                || (issueTimeMillis < ShardCounter.RESTORE_HORIZON.get(view)
+                        && issueTimeMillis < Math.max(getHorizon(view, ALL_DATABASES), getHorizon(view, database)));
     }
 
     /** Like {@link #precedesRestore}, but only for a restore of {@code database} alone. */

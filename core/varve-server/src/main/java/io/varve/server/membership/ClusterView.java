@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ public final class ClusterView {
 
     private final ControlLoop loop;
     private final Runnable changeListener;
+    private final KnownNodes knownNodes;
     private final NavigableMap<String, Member> members = new TreeMap<>();
     private final NavigableMap<String, Member> liveMembers = new TreeMap<>();
     private final NavigableMap<String, NodeDescriptor> unreachableNodes = new TreeMap<>();
@@ -56,7 +58,9 @@ public final class ClusterView {
     private long version;
 
     /** Creates a view that has only {@code node}, whose id is 16 random hexadecimal digits. */
-    public ClusterView(ControlLoop loop, NodeDescriptor node, int shardCount, Runnable changeListener) {
+    public ClusterView(
+            ControlLoop loop, NodeDescriptor node, int shardCount, KnownNodes knownNodes, Runnable changeListener) {
+        this.knownNodes = knownNodes;
         this.loop = loop;
         this.changeListener = changeListener;
         memberChanges = new MemberChanges(loop);
@@ -182,6 +186,7 @@ public final class ClusterView {
     }
 
     private void indexMember(Member member) {
+        knownNodes.recordMember(member);
         String id = member.getNode().getId();
         digests[getBucket(id)] ^= hashMember(members.put(id, member)) ^ hashMember(member);
         liveMembers.remove(id);
@@ -213,6 +218,11 @@ public final class ClusterView {
     @Nullable
     Member getMember(String id) {
         return members.get(id);
+    }
+
+    /** See {@link KnownNodes#findVerifiedNode}. No request is routed to any other node. Thread-safe. */
+    public Optional<NodeDescriptor> findVerifiedNode(String id) {
+        return knownNodes.findVerifiedNode(id);
     }
 
     public boolean isLive(String id) {

@@ -62,6 +62,15 @@ public final class Heartbeat {
         return confirmation;
     }
 
+    /** Writes the record ahead of schedule, at a limited rate, and returns its sequence number. Thread-safe. */
+    public CompletableFuture<Long> advanceRecord() {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        loop.execute(() -> loop.schedule(
+                Math.max(0, startMillis + HEALTHY_LATENCY_MILLIS - loop.getUptimeMillis()),
+                () -> writeRecord().thenRun(() -> result.complete(isStopped ? 0 : sequence))));
+        return result;
+    }
+
     /** Records that other writes have stalled, and tests store access ahead of schedule. */
     public void recordStall() {
         healthyFromMillis = loop.getUptimeMillis() + RECOVERY_MILLIS;

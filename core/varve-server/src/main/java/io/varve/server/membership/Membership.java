@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -191,6 +190,6 @@ public final class Membership {
 
     private void checkUnreachableNodes() {
         loop.schedule(MAINTENANCE_INTERVAL_MILLIS, this::checkUnreachableNodes);
-        directory.observeRecords(new TreeSet<>(detector.getSuspectedIds()));
+        directory.observeRecords(detector.getSuspectedIds());
     }
 }

@@ -1,11 +1,15 @@
 package io.varve.server.membership;
 
-import io.varve.engine.store.ObjectType;
-import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.Failures;
+import io.varve.protocol.NodeIdentities;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Member;
+import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.NodeRecord;
+import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.Probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +28,7 @@ final class NodeDirectory {
     private static final long MIN_LIST_INTERVAL_MILLIS = 10_000;
     private static final long LIST_INTERVAL_PER_NODE_MILLIS = 2000;
     private static final long LIST_RETRY_MILLIS = 500;
+    private static final long PROBE_TIMEOUT_MILLIS = 3000;
     private static final int MISSED_HEARTBEAT_COUNT = 3;
 
     private final ControlLoop loop;
@@ -31,6 +36,12 @@ final class NodeDirectory {
     private final StoreClient store;
     private final Heartbeat heartbeat;
     private final Map<String, Observation> observations = new TreeMap<>();
+    /** Nodes of release 0.3.0, which verify no peer. Each becomes a member when its record changes, as a copy's never does. */
+    private final Set<String> unverifiedIds = new TreeSet<>();
+
+    /** Those of {@link #unverifiedIds} that may be running, and whose shards this node must therefore not claim yet. */
+    private final Set<String> awaitedIds = new TreeSet<>();
+
     private boolean isDiscoveryComplete;
 
     NodeDirectory(ControlLoop loop, ClusterView view, StoreClient store, Heartbeat heartbeat) {
@@ -56,11 +67,11 @@ final class NodeDirectory {
     }
 
     boolean isDiscoveryComplete() {
-        return isDiscoveryComplete;
+        return isDiscoveryComplete && awaitedIds.stream().allMatch(id -> view.getMember(id) != null);
     }
 
     private void readUnknownRecords(Set<String> ids) {
-        ids.removeIf(id -> view.getMember(id) != null);
+        ids.removeIf(id -> view.getMember(id) != null || unverifiedIds.contains(id));
         if (ids.isEmpty()) {
             isDiscoveryComplete = true;
             long intervalMillis =
@@ -71,12 +82,8 @@ final class NodeDirectory {
         List<CompletableFuture<Void>> reads = new ArrayList<>();
         for (String id : loop.chooseRandomly(ids, DISCOVERY_BATCH_SIZE)) {
             ids.remove(id);
-            reads.add(readRecord(id)
-                    .thenAcceptAsync(
-                            stored -> stored.ifPresent(record -> view.mergeMember(Member.newBuilder()
-                                    .setNode(record.getNode())
-                                    .build())),
-                            loop));
+            reads.add(
+                    NodeRecords.readRecord(store, id).thenAcceptAsync(stored -> stored.ifPresent(this::addNode), loop));
         }
         loop.awaitResult(
                 "read node records",
@@ -85,14 +92,44 @@ final class NodeDirectory {
                         loop.schedule(ids.isEmpty() ? 0 : DISCOVERY_BATCH_DELAY_MILLIS, () -> readUnknownRecords(ids)));
     }
 
-    /** Reads the records of {@code ids} once more, and forgets the observations of all other nodes. */
-    void observeRecords(Set<String> ids) {
+    private void addNode(NodeRecord record) {
+        NodeDescriptor node = record.getNode();
+        if (NodeIdentities.checksIdentity(node)) {
+            view.mergeMember(Member.newBuilder().setNode(node).build());
+            return;
+        }
+        unverifiedIds.add(node.getId());
+        updateObservation(
+                node.getId(),
+                observations.computeIfAbsent(node.getId(), ignored -> new Observation()),
+                Optional.of(record));
+        if (!isDiscoveryComplete) {
+            awaitedIds.add(node.getId());
+            loop.callPeer(
+                    node,
+                    PeerRequest.newBuilder().setProbe(Probe.getDefaultInstance()),
+                    PROBE_TIMEOUT_MILLIS,
+                    response -> {
+                        if (Failures.hasCode(response, FailureCode.UNREACHABLE)
+                                || response.getPeer().getWrongReceiver()) {
+                            awaitedIds.remove(node.getId());
+                        }
+                    });
+        }
+    }
+
+    /** Reads the records of {@code suspectedIds} and of unverified nodes once more, and forgets all other observations. */
+    void observeRecords(List<String> suspectedIds) {
+        unverifiedIds.removeIf(id -> view.getMember(id) != null || isExpired(id));
+        awaitedIds.retainAll(unverifiedIds);
+        Set<String> ids = new TreeSet<>(suspectedIds);
+        ids.addAll(unverifiedIds);
         observations.keySet().retainAll(ids);
         for (String id : ids) {
             Observation observation = observations.computeIfAbsent(id, ignored -> new Observation());
             if (!observation.isReading) {
                 observation.isReading = true;
-                loop.awaitResult("read the record of node " + id, readRecord(id), result -> {
+                loop.awaitResult("read the record of node " + id, NodeRecords.readRecord(store, id), result -> {
                     observation.isReading = false;
                     result.ifPresent(record -> updateObservation(id, observation, record));
                 });
@@ -108,6 +145,10 @@ final class NodeDirectory {
 
     private void updateObservation(String id, Observation observation, Optional<NodeRecord> record) {
         if (record.isPresent() && record.get().getSequence() != observation.sequence) {
+            if (observation.sequence != 0 && view.getMember(id) == null) {
+                view.mergeMember(
+                        Member.newBuilder().setNode(record.get().getNode()).build());
+            }
             observation.sequence = record.get().getSequence();
             observation.changeMillis = loop.getUptimeMillis();
             observation.ownHeartbeatCount = heartbeat.getConfirmedCount();
@@ -130,11 +171,6 @@ final class NodeDirectory {
                     store.deleteObjects(List.of(Heartbeat.KEY_PREFIX + id)),
                     ignored -> {});
         }
-    }
-
-    private CompletableFuture<Optional<NodeRecord>> readRecord(String id) {
-        return store.readFooter(Heartbeat.KEY_PREFIX + id, Heartbeat.RECORD_SUFFIX_BYTES, Priority.FOREGROUND)
-                .thenApply(stored -> stored.map(footer -> footer.parse(ObjectType.NODE, NodeRecord.parser())));
     }
 
     private static final class Observation {

@@ -6,12 +6,14 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.ActivitySample;
 import io.varve.protocol.v1.ActivitySamples;
 import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.NodeActivity;
 import io.varve.protocol.v1.NodeDescriptor;
@@ -113,8 +115,7 @@ final class ClusterReporter {
                 Objects.requireNonNullElse(addresses.higherEntry(cluster.getResponderId()), addresses.firstEntry());
         Request.Builder request = Request.newBuilder().setInternal(InternalContext.getDefaultInstance());
         request.getGetClusterStatusBuilder().getActivityBuilder().setOnlySamples(true);
-        transport
-                .send(next.getValue(), request.build(), RESPONSE_TIMEOUT_NANOS)
+        requestActivity(next.getKey(), next.getValue(), request.build())
                 .thenAcceptAsync(response -> recordSamples(response.getCluster()), executor);
     }
 
@@ -122,6 +123,15 @@ final class ClusterReporter {
     Map<String, ActivitySamples> listSilentPeers() {
         return peerHistories.listSilentPeers(
                 Set.copyOf(Lists.transform(status.get().getNodesList(), NodeDescriptor::getId)), System.nanoTime());
+    }
+
+    private CompletableFuture<Response> requestActivity(String nodeId, String address, Request request) {
+        return transport
+                .send(address, request, RESPONSE_TIMEOUT_NANOS)
+                .thenApply(response -> response.hasFailure()
+                                || response.getCluster().getResponderId().equals(nodeId)
+                        ? response
+                        : Failures.newResponse(FailureCode.UNREACHABLE, "Another node answers at " + address));
     }
 
     private void recordSamples(ClusterDescriptor answer) {
@@ -167,7 +177,7 @@ final class ClusterReporter {
         return Futures.collectResults(cluster.getNodesList().stream()
                         .map(node -> node.getId().equals(cluster.getResponderId())
                                 ? localHandler.handle(request)
-                                : transport.send(node.getAddress(), request, RESPONSE_TIMEOUT_NANOS))
+                                : requestActivity(node.getId(), node.getAddress(), request))
                         .toList())
                 .thenApplyAsync(responses -> mergeResponses(cluster, responses), executor);
     }

@@ -12,6 +12,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.server.membership.ClusterView;
 import io.varve.server.membership.ControlLoop;
+import io.varve.server.membership.KnownNodes;
 import io.varve.server.membership.Membership;
 import io.varve.server.routing.ShardRoute;
 import java.time.Duration;
@@ -92,6 +93,7 @@ public final class Coordinator {
             ShardContext context,
             TimedStore timedStore,
             NodeDescriptor self,
+            KnownNodes knownNodes,
             int shardCount,
             Duration failureTimeout,
             PlacementOptions options,
@@ -105,7 +107,7 @@ public final class Coordinator {
                         HexFormat.of().toHexDigits(context.store().getFormat().clusterId()))
                 .setResponderId(nodeId)
                 .build();
-        view = new ClusterView(loop, self, shardCount, this::scheduleUpdate);
+        view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
         reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, warmUp);
         reports = new NodeReports(loop);
@@ -117,7 +119,6 @@ public final class Coordinator {
         announcer = new ShardAnnouncer(loop, view, shardCount);
         handoverSender = new HandoverSender(loop, view, membership);
         peerHandler = new PeerRequestHandler(
-                nodeId,
                 loop,
                 view,
                 membership,
@@ -153,6 +154,11 @@ public final class Coordinator {
     /** Answers another node. Throws {@link IllegalArgumentException} if {@code request} is malformed. */
     public CompletableFuture<Response> handlePeerRequest(PeerRequest request) {
         return peerHandler.handlePeerRequest(request);
+    }
+
+    /** Writes this node's record, and returns its sequence number, or 0 if the node is leaving. */
+    public CompletableFuture<Long> advanceRecord() {
+        return membership.getHeartbeat().advanceRecord();
     }
 
     public List<ShardRoute> getRoutes() {
@@ -315,7 +321,8 @@ public final class Coordinator {
         List<ShardLeader> leaders = view.getLeaders();
         // A joining node has a partial view, in which it would be a candidate for far too many shards.
         Placement result = new Placement(phase == Phase.JOINING ? List.of() : members, leaders, minLeaderCount);
-        status = Suppliers.memoize(() -> ClusterDescriptors.describeCluster(statusHeader, members, leaders, result));
+        status = Suppliers.memoize(() ->
+                ClusterDescriptors.describeCluster(statusHeader, members, leaders, result, view::findVerifiedNode));
         return result;
     }
 

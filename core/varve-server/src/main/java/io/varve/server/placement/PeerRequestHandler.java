@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 
 /** Passes the requests of other nodes to membership and placement. Thread-safe. */
 record PeerRequestHandler(
-        String selfId,
         ControlLoop loop,
         ClusterView view,
         Membership membership,
@@ -30,13 +29,9 @@ record PeerRequestHandler(
     /** Answers another node. Throws {@link IllegalArgumentException} if {@code request} is malformed. */
     CompletableFuture<Response> handlePeerRequest(PeerRequest request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        Consumer<PeerResponse.Builder> responder = result ->
-                response.complete(Response.newBuilder().setPeer(result).build());
-        if (request.getReceiverId().equals(selfId)) {
-            dispatchPeerRequest(request, responder);
-        } else {
-            responder.accept(PeerResponse.newBuilder().setWrongReceiver(true));
-        }
+        Consumer<PeerResponse.Builder> responder = result -> response.complete(
+                Response.newBuilder().setPeer(result.setSenderVerified(true)).build());
+        dispatchPeerRequest(request, responder);
         return response;
     }
 

@@ -1,6 +1,7 @@
 package io.varve.server.placement;
 
 import io.varve.engine.shard.Shard;
+import io.varve.protocol.NodeIdentities;
 import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.ShardLeader;
 import io.varve.server.membership.ClusterView;
@@ -18,12 +19,12 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
     private static final double MAX_STALL_EXTENSION = 7;
 
     ReadSource selectSource(LeaderState state, ShardLeader leader, CandidateList candidates) {
-        String standbyAddress = candidates
+        Destination standby = candidates
                 .findRemoteSuccessor()
                 .filter(ignored -> state == LeaderState.NOT_LEADING)
-                .map(NodeDescriptor::getAddress)
-                .orElse("");
-        return new ReadSource(findDestination(state, leader), shouldSkipLeader(state, leader), standbyAddress);
+                .map(node -> createDestination(node, 0, false))
+                .orElse(Destination.UNKNOWN);
+        return new ReadSource(findDestination(state, leader), shouldSkipLeader(state, leader), standby);
     }
 
     boolean shouldSkipLeader(LeaderState state, ShardLeader leader) {
@@ -32,7 +33,8 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
             case TAKING_OVER -> true;
             case HANDING_OVER -> false;
             case NOT_LEADING ->
-                leader.getEpoch() == 0 || membership.isInactive(leader.getNode().getId());
+                view.findVerifiedNode(leader.getNode().getId()).isEmpty()
+                        || membership.isInactive(leader.getNode().getId());
         };
     }
 
@@ -43,7 +45,14 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
         }
         return leader.getEpoch() == 0 || node.getAddress().equals(view.getSelf().getAddress())
                 ? Destination.UNKNOWN
-                : new Destination(false, node.getAddress(), leader.getEpoch(), membership.isPartitioned(node.getId()));
+                : createDestination(node, leader.getEpoch(), membership.isPartitioned(node.getId()));
+    }
+
+    private Destination createDestination(NodeDescriptor node, long epoch, boolean isPartitioned) {
+        return view.findVerifiedNode(node.getId())
+                .map(verified -> new Destination(
+                        false, verified.getAddress(), NodeIdentities.getReceiverId(verified), epoch, isPartitioned))
+                .orElse(Destination.UNKNOWN);
     }
 
     /** A shortage of CPU time also delays the log, and a replica would add to that shortage. */

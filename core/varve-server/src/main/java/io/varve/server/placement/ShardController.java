@@ -56,6 +56,10 @@ final class ShardController {
 
     private ShardLeader leader;
     private boolean skipsLeader;
+
+    /** Whether the route omits the leader or a candidate, and so may change although the entry does not. */
+    private boolean hasUnverifiedNode;
+
     private long leaderChangeMillis;
     /** When the last read of root ended, or the maximum value while one is running. */
     private long lastRootReadMillis;
@@ -143,7 +147,7 @@ final class ShardController {
     }
 
     boolean isEntryChanged() {
-        return !appliedEntry.equals(view.getLeader(index));
+        return !appliedEntry.equals(view.getLeader(index)) || hasUnverifiedNode;
     }
 
     /** Adopts the view's leader and the candidate {@code nodes}, which were computed from the same view. */
@@ -152,6 +156,9 @@ final class ShardController {
         appliedEntry = leader;
         boolean wasCandidate = candidates.isCandidate();
         candidates = new CandidateList(nodes, view, membership);
+        hasUnverifiedNode = leader.getEpoch() > 0
+                && Stream.concat(Stream.of(leader.getNode()), nodes.stream())
+                        .anyMatch(node -> view.findVerifiedNode(node.getId()).isEmpty());
         if (candidates.isCandidate() && !wasCandidate) {
             takeoverTimer.clearFailure();
             if (leader.getEpoch() == 0) {
@@ -369,7 +376,7 @@ final class ShardController {
                 && !wasSkipped
                 && state == LeaderState.NOT_LEADING
                 && candidates.isCandidate()
-                && source.standbyAddress().isEmpty()) {
+                && !source.standby().isRemote()) {
             warmUp(/* checksRoot= */ false);
         }
     }

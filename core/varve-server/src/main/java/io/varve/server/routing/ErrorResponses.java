@@ -31,7 +31,7 @@ public final class ErrorResponses {
     }
 
     /** Describes the failure of a block read or upload, neither of which changes a shard. */
-    static Response describeStoreError(Throwable error) {
+    public static Response describeStoreError(Throwable error) {
         Throwable cause = Futures.unwrapCause(error);
         if (cause instanceof CorruptObjectException || cause instanceof StorageException) {
             return Failures.newResponse(

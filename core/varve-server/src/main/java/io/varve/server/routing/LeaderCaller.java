@@ -1,12 +1,12 @@
 package io.varve.server.routing;
 
 import io.varve.protocol.Failures;
+import io.varve.protocol.NodeIdentities;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
@@ -76,9 +76,11 @@ final class LeaderCaller {
         });
     }
 
-    /** Asks the standby at {@code address} for a read. It asks a leader that it reaches, and else its copy of the log. */
-    CompletableFuture<Response> readFromStandby(String address, Request request) {
-        return transport.send(address, markForwarded(request), STANDBY_TIMEOUT_NANOS);
+    /** Asks {@code standby} for a read. It asks a leader that it reaches, and else its copy of the log. */
+    CompletableFuture<Response> readFromStandby(Destination standby, Request request) {
+        return transport
+                .send(standby.address(), markForwarded(request, standby), STANDBY_TIMEOUT_NANOS)
+                .thenApply(response -> verifyResponder(standby, response));
     }
 
     /** Makes exactly one attempt. */
@@ -104,19 +106,29 @@ final class LeaderCaller {
                         "The leader of shard " + route.getIndex()
                                 + " was replaced or became unreachable before it answered"))));
         CompletableFuture<Response> call =
-                transport.send(destination.address(), markForwarded(request), FORWARD_TIMEOUT_NANOS);
+                transport.send(destination.address(), markForwarded(request, destination), FORWARD_TIMEOUT_NANOS);
         result.thenRun(() -> transport.cancelIfUnsent(call));
         call.thenAccept(response -> {
             listener.cancel();
-            result.complete(response);
+            result.complete(verifyResponder(destination, response));
         });
         return result;
     }
 
-    private static Request markForwarded(Request request) {
-        InternalContext context = request.getInternal();
-        return request.toBuilder()
-                .setInternal(context.toBuilder().setForwardCount(context.getForwardCount() + 1))
-                .build();
+    private static Request markForwarded(Request request, Destination destination) {
+        Request.Builder forwarded = request.toBuilder();
+        forwarded.getInternalBuilder().setForwardCount(request.getInternal().getForwardCount() + 1);
+        if (!destination.nodeId().isEmpty()) {
+            forwarded.getReceiverBuilder().setNodeId(destination.nodeId());
+        }
+        return forwarded.build();
+    }
+
+    private static Response verifyResponder(Destination destination, Response response) {
+        return destination.nodeId().isEmpty()
+                ? response
+                : NodeIdentities.requireResponder(destination.address(), response).toBuilder()
+                        .clearResponder()
+                        .build();
     }
 }

@@ -72,6 +72,7 @@ public final class RequestRouter {
             return destination.isRemote() && !request.hasInternal()
                     ? response.toBuilder()
                             .setLeaderAddress(destination.address())
+                            .setLeaderNodeId(destination.nodeId())
                             .build()
                     : response;
         });

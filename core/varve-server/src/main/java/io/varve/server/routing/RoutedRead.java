@@ -27,9 +27,9 @@ final class RoutedRead {
     /** A standby forwards to a leader that it reaches. Two nodes with outdated views must not forward to each other. */
     private static final int MAX_FORWARD_COUNT = 2;
 
-    /** The {@link Destination} of a leader, the address of a standby, or else this node's replica. */
-    private record Target(Destination leader, String standbyAddress) {
-        static final Target REPLICA = new Target(Destination.UNKNOWN, "replica");
+    /** A leader, a standby, or else this node's replica. */
+    private record Target(Destination leader, Destination standby) {
+        static final Target REPLICA = new Target(Destination.UNKNOWN, Destination.LOCAL);
     }
 
     private final EventLoop eventLoop;
@@ -80,10 +80,10 @@ final class RoutedRead {
         List<Target> targets = new ArrayList<>();
         if (!source.skipsLeader()
                 && (source.leader().isLocal() || request.getInternal().getForwardCount() < MAX_FORWARD_COUNT)) {
-            targets.add(new Target(source.leader(), ""));
+            targets.add(new Target(source.leader(), Destination.UNKNOWN));
         }
-        if (!source.standbyAddress().isEmpty() && !request.hasInternal()) {
-            targets.add(new Target(Destination.UNKNOWN, source.standbyAddress()));
+        if (source.standby().isRemote() && !request.hasInternal()) {
+            targets.add(new Target(Destination.UNKNOWN, source.standby()));
         }
         targets.add(Target.REPLICA);
         return targets;
@@ -119,9 +119,9 @@ final class RoutedRead {
         if (target.equals(Target.REPLICA)) {
             return route.getShard().readAsStandby(request);
         }
-        return target.standbyAddress().isEmpty()
-                ? leaderCaller.sendAttempt(route, target.leader(), request)
-                : leaderCaller.readFromStandby(target.standbyAddress(), request);
+        return target.standby().isRemote()
+                ? leaderCaller.readFromStandby(target.standby(), request)
+                : leaderCaller.sendAttempt(route, target.leader(), request);
     }
 
     /** A shed read is final, because a replica would spend more on it than the leader. */

@@ -8,6 +8,7 @@ import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.security.Credentials;
 import io.varve.protocol.v1.InternalContext;
+import io.varve.protocol.v1.NodeIdentity;
 import io.varve.protocol.v1.Response;
 import io.varve.server.NodeServer;
 import io.varve.server.security.Authorizer;
@@ -48,6 +49,7 @@ class DatabaseSearchTest {
                                 node.getAddress(),
                                 request.toBuilder()
                                         .setInternal(InternalContext.getDefaultInstance())
+                                        .setReceiver(NodeIdentity.getDefaultInstance())
                                         .build(),
                                 MonitoredCluster.TIMEOUT.toNanos())
                         .whenComplete((response, error) -> response.getDatabasePage()

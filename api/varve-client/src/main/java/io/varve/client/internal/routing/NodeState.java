@@ -2,7 +2,10 @@ package io.varve.client.internal.routing;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.client.internal.flow.LatencyEstimator;
+import io.varve.protocol.NodeIdentities;
 import io.varve.protocol.Requests;
+import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.NodeIdentity;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,10 +36,13 @@ public final class NodeState {
     volatile boolean hasLed;
 
     private final String address;
+    private final boolean isEndpoint;
     private final LatencyEstimator mutationLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
     private final LatencyEstimator uploadLatency = new LatencyEstimator(MIN_MUTATION_LOSS_TIMEOUT_NANOS);
     private final LatencyEstimator readLatency = new LatencyEstimator(MIN_READ_LOSS_TIMEOUT_NANOS);
     private final LatencyEstimator blockReadLatency = new LatencyEstimator(MIN_READ_LOSS_TIMEOUT_NANOS);
+    private volatile NodeIdentity identity = NodeIdentity.getDefaultInstance();
+    private volatile boolean isLegacy;
     private volatile boolean isSuspected;
     private volatile long lastReplyNanos = -1;
     private volatile long unreachableFromNanos;
@@ -57,8 +63,38 @@ public final class NodeState {
     @GuardedBy("this")
     private long probeIntervalNanos = PROBE_DELAY_NANOS;
 
-    NodeState(String address) {
+    NodeState(String address, boolean isEndpoint) {
         this.address = address;
+        this.isEndpoint = isEndpoint;
+    }
+
+    boolean isEndpoint() {
+        return isEndpoint;
+    }
+
+    /** Returns the ids that the cluster has reported for this address. */
+    NodeIdentity getIdentity() {
+        return identity;
+    }
+
+    /** Returns whether the cluster has reported a node of release 0.3.0 at this address. */
+    boolean isLegacy() {
+        return isLegacy;
+    }
+
+    void recordDescriptor(NodeDescriptor node) {
+        identity = NodeIdentity.newBuilder()
+                .setStoreId(node.getStoreId())
+                .setNodeId(NodeIdentities.getReceiverId(node))
+                .build();
+        isLegacy = !NodeIdentities.checksIdentity(node);
+    }
+
+    void recordNodeId(String nodeId) {
+        if (!nodeId.isEmpty() && !nodeId.equals(identity.getNodeId())) {
+            identity = identity.toBuilder().setNodeId(nodeId).build();
+            isLegacy = false;
+        }
     }
 
     String getAddress() {

@@ -9,6 +9,7 @@ import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetClusterStatus;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
@@ -38,13 +39,15 @@ public final class Router {
 
     private static final int BLOCKS_PER_GROUP = 256;
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RECORD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     public static final Request STATUS_REQUEST = Request.newBuilder()
             .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
             .build();
 
     private final Transport transport;
-    private final @Nullable RequestHandler readFallback;
-    private final NodeState fallbackNode = new NodeState("read fallback");
+    private final @Nullable ReadFallback readFallback;
+    private final ClusterBinding binding = new ClusterBinding();
+    private final NodeState fallbackNode = new NodeState("read fallback", /* isEndpoint= */ false);
     private final ShardMap shardMap;
     private final DeadlineQueue deadlines;
     private final EventLoop eventLoop;
@@ -58,7 +61,7 @@ public final class Router {
             EventLoop eventLoop) {
         this.shardMap = shardMap;
         this.transport = transport;
-        this.readFallback = readFallback;
+        this.readFallback = readFallback == null ? null : new ReadFallback(readFallback);
         this.deadlines = deadlines;
         this.eventLoop = eventLoop;
     }
@@ -94,6 +97,7 @@ public final class Router {
             probeNode(node, shard, NodeState.PROBE_DELAY_NANOS);
         }
         boolean usesFallback = readFallback != null
+                && readFallback.isUsable()
                 && kind == Requests.Kind.READ
                 && failedNode != fallbackNode
                 && (node.isUnreachable(deadlines.getTimeNanos())
@@ -165,29 +169,67 @@ public final class Router {
     public CompletableFuture<Response> send(
             Selection selection, Request request, long timeoutNanos, Consumer<Response> handler) {
         NodeState node = selection.node();
+        if (verifiesIdentity() && !binding.isBound() && Requests.getKind(request) == Requests.Kind.MUTATION) {
+            // Otherwise the client could not tell in which cluster an unanswered attempt ran.
+            return send(
+                    selection,
+                    STATUS_REQUEST,
+                    timeoutNanos,
+                    status -> handler.accept(
+                            status.getFailure().getOutcomeClass() == OutcomeClass.NOT_ADMITTED
+                                    ? status
+                                    : Failures.newResponse(
+                                            FailureCode.UNREACHABLE,
+                                            "The cluster at " + node.getAddress() + " was not identified yet")));
+        }
         long sendNanos = deadlines.getTimeNanos();
+        Request addressed = addReceiver(request, node);
         CompletableFuture<Response> call;
         try {
             call = readFallback != null && node == fallbackNode
-                    ? readFallback.handle(Requests.limitTimeout(request, timeoutNanos))
-                    : transport.send(node.getAddress(), request, timeoutNanos);
+                    ? readFallback.sendRead(Requests.limitTimeout(addressed, timeoutNanos))
+                    : transport.send(node.getAddress(), addressed, timeoutNanos);
         } catch (RuntimeException e) {
             call = CompletableFuture.failedFuture(e);
         }
-        call.whenComplete((response, error) -> {
-            if (error != null || response.getResultCase() == Response.ResultCase.RESULT_NOT_SET) {
+        call.whenComplete((received, error) -> {
+            if (error != null || received.getResultCase() == Response.ResultCase.RESULT_NOT_SET) {
                 handler.accept(Failures.newResponse(
                         FailureCode.INTERNAL,
                         "Request to " + node.getAddress() + " failed: "
                                 + (error == null ? "the response has no result" : error)));
                 return;
             }
+            Response response =
+                    verifiesIdentity() ? binding.verifyResponse(node.getAddress(), addressed, received) : received;
             if (node != fallbackNode && !(response.hasFailure() && response.equals(Transport.CANCELLED))) {
                 observeResponse(selection, response, sendNanos);
             }
-            handler.accept(response);
+            handler.accept(retryDenial(response));
         });
         return call;
+    }
+
+    /** A handler in this process has no address that another could take. */
+    private boolean verifiesIdentity() {
+        return !(transport instanceof InProcessTransport);
+    }
+
+    private Request addReceiver(Request request, NodeState node) {
+        if (!verifiesIdentity()) {
+            return request;
+        }
+        return node == fallbackNode ? binding.addClusterId(request) : binding.addReceiver(request, node);
+    }
+
+    /** A node that refuses the token may be another cluster's, so its denial is final only if no other node is left. */
+    private Response retryDenial(Response response) {
+        return Failures.hasCode(response, FailureCode.UNAUTHENTICATED)
+                        && binding.isBound()
+                        && !shardMap.getNodes().stream().allMatch(NodeState::isSuspected)
+                ? Failures.newResponse(
+                        FailureCode.UNREACHABLE, response.getFailure().getMessage())
+                : response;
     }
 
     public void cancelIfUnsent(CompletableFuture<Response> call) {
@@ -197,9 +239,11 @@ public final class Router {
     private void observeResponse(Selection selection, Response response, long sendNanos) {
         long nowNanos = deadlines.getTimeNanos();
         if (!response.getLeaderAddress().isEmpty()) {
-            shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
+            shardMap.applyLeaderHint(
+                    selection.shard(), response.getLeaderAddress(), response.getLeaderNodeId(), nowNanos);
         } else if (Failures.hasCode(response, FailureCode.UNREACHABLE)
-                || Failures.hasCode(response, FailureCode.CONNECTION_LOST)) {
+                || Failures.hasCode(response, FailureCode.CONNECTION_LOST)
+                || (Failures.hasCode(response, FailureCode.UNAUTHENTICATED) && binding.isBound())) {
             selection.node().recordConnectionFailure();
             return;
         } else if (Failures.hasCode(response, FailureCode.TIMEOUT)) {
@@ -211,7 +255,27 @@ public final class Router {
         }
         if (response.hasCluster()) {
             shardMap.applyDescriptor(response.getCluster(), nowNanos);
+        } else if (Failures.hasCode(response, FailureCode.PERMISSION_DENIED)) {
+            // A node authorizes a request before it checks the receiver, but it answers the probe of any token.
+            probeNode(selection.node(), selection.shard(), NodeState.PROBE_DELAY_NANOS);
         }
+        if (readFallback != null && response.hasResponder()) {
+            readFallback.checkStore(nowNanos, () -> requestRecordWrite(selection.node()));
+        }
+    }
+
+    private CompletableFuture<Response> requestRecordWrite(NodeState node) {
+        CompletableFuture<Response> status = new CompletableFuture<>();
+        send(
+                selectForStatus(node),
+                StoreVerifier.requireRecordWrite(STATUS_REQUEST),
+                RECORD_TIMEOUT_NANOS,
+                status::complete);
+        return status;
+    }
+
+    private static Selection selectForStatus(NodeState node) {
+        return new Selection(node, ShardMap.UNKNOWN_SHARD, null, node.getLatency(Requests.Kind.NODE, false));
     }
 
     /** Returns whether {@code node} is not suspected, and otherwise probes it so that it can recover. */
@@ -229,7 +293,7 @@ public final class Router {
 
             // The caller may hold a lock.
             eventLoop.execute(() -> send(
-                    new Selection(node, ShardMap.UNKNOWN_SHARD, null, node.getLatency(Requests.Kind.NODE, false)),
+                    selectForStatus(node),
                     shardMap.isRefreshDue(deadlines.getTimeNanos())
                             ? STATUS_REQUEST
                             : Requests.newProbe(node.takeRequestedShards()),

@@ -3,6 +3,7 @@ package io.varve.client.internal.routing;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.ShardDescriptor;
 import java.util.HashSet;
@@ -37,13 +38,10 @@ public final class ShardMap {
     @GuardedBy("this")
     private final Map<String, NodeState> nodesByAddress = new LinkedHashMap<>();
 
-    @GuardedBy("this")
-    private String clusterId = "";
-
     public ShardMap(List<String> endpoints) {
         this.endpoints = endpoints;
         for (String endpoint : endpoints) {
-            nodesByAddress.put(endpoint, new NodeState(endpoint));
+            nodesByAddress.put(endpoint, new NodeState(endpoint, /* isEndpoint= */ true));
         }
         nodes = List.copyOf(nodesByAddress.values());
     }
@@ -90,12 +88,12 @@ public final class ShardMap {
         return nowNanos >= nextRefreshNanos;
     }
 
-    synchronized void applyLeaderHint(int shard, String address, long nowNanos) {
+    synchronized void applyLeaderHint(int shard, String address, String nodeId, long nowNanos) {
         if (shard < 0 || shard >= routes.length()) {
             return;
         }
         Route route = routes.get(shard);
-        NodeState leader = findOrAddNode(address);
+        NodeState leader = findOrAddNode(address, nodeId);
         if (leader != route.leader()) {
             routes.set(shard, new Route(leader, route.standby(), route.epoch(), nowNanos));
             leadingEndpoints = null;
@@ -104,28 +102,31 @@ public final class ShardMap {
 
     synchronized void applyDescriptor(ClusterDescriptor cluster, long nowNanos) {
         leadingEndpoints = null;
-        boolean isSameCluster = cluster.getClusterId().equals(clusterId);
+
         if (!cluster.getFiltered()) {
-            replaceRoutes(cluster, isSameCluster, nowNanos);
-        } else if (isSameCluster) {
+            replaceRoutes(cluster, nowNanos);
+        } else if (routes.length() > 0) {
             for (ShardDescriptor reported : cluster.getShardsList()) {
                 routes.set(reported.getShard(), mergeRoute(getRoute(reported.getShard()), reported, nowNanos));
             }
-        } else {
-            nextRefreshNanos = nowNanos;
         }
     }
 
     @GuardedBy("this")
-    private void replaceRoutes(ClusterDescriptor cluster, boolean isSameCluster, long nowNanos) {
+    private void replaceRoutes(ClusterDescriptor cluster, long nowNanos) {
         nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
-        clusterId = cluster.getClusterId();
+
         Set<@Nullable NodeState> usedNodes = new HashSet<>();
-        cluster.getNodesList().forEach(node -> usedNodes.add(findOrAddNode(node.getAddress())));
+        for (NodeDescriptor descriptor : cluster.getNodesList()) {
+            NodeState node = findOrAddNode(descriptor.getAddress(), "");
+            if (node != null) {
+                node.recordDescriptor(descriptor);
+                usedNodes.add(node);
+            }
+        }
         AtomicReferenceArray<Route> newRoutes = new AtomicReferenceArray<>(cluster.getShardsCount());
         for (int shard = 0; shard < newRoutes.length(); shard++) {
-            Route route =
-                    mergeRoute(isSameCluster ? getRoute(shard) : Route.UNKNOWN, cluster.getShards(shard), nowNanos);
+            Route route = mergeRoute(getRoute(shard), cluster.getShards(shard), nowNanos);
             newRoutes.set(shard, route);
             usedNodes.add(route.leader());
             usedNodes.add(route.standby());
@@ -140,25 +141,26 @@ public final class ShardMap {
         if (reported.getEpoch() < known.epoch()) {
             return known;
         }
-        NodeState leader = findOrAddNode(reported.getLeaderAddress());
+        NodeState leader = findOrAddNode(reported.getLeaderAddress(), reported.getLeaderNodeId());
         return new Route(
                 leader,
-                findOrAddNode(reported.getStandbyAddress()),
+                findOrAddNode(reported.getStandbyAddress(), reported.getStandbyNodeId()),
                 reported.getEpoch(),
                 leader == known.leader() ? known.changeNanos() : nowNanos);
     }
 
     @GuardedBy("this")
-    private @Nullable NodeState findOrAddNode(String address) {
+    private @Nullable NodeState findOrAddNode(String address, String nodeId) {
         if (address.isEmpty()) {
             return null;
         }
         NodeState node = nodesByAddress.get(address);
         if (node == null) {
-            node = new NodeState(address);
+            node = new NodeState(address, /* isEndpoint= */ false);
             nodesByAddress.put(address, node);
             nodes = List.copyOf(nodesByAddress.values());
         }
+        node.recordNodeId(nodeId);
         return node;
     }
 }

@@ -1,0 +1,47 @@
+package io.varve.engine.store;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Where a process finds its main store. A copy has all objects of the original, so only this tells the two apart.
+ *
+ * @param uri empty if the store was not opened by URI
+ * @param logStores the zones that the process was configured with
+ */
+public record StoreLocation(String uri, List<String> logStores) {
+    public static final StoreLocation UNKNOWN = new StoreLocation("", List.of());
+
+    private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
+
+    /** Resolves the symbolic links in a {@code file} URI, whose directory must exist. */
+    public static StoreLocation resolveUri(String uri, List<String> logStores) {
+        try {
+            return new StoreLocation(
+                    uri.startsWith("file:")
+                            ? Path.of(URI.create(uri).getPath())
+                                    .toRealPath()
+                                    .toUri()
+                                    .toString()
+                            : uri,
+                    logStores);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot resolve the directory of store '" + uri + "'", e);
+        }
+    }
+
+    /** Hashes the parts of {@code uri} that select the objects, and omits settings such as credentials and encryption. */
+    public static String computeStoreId(String uri) {
+        Matcher endpoint = ENDPOINT.matcher(uri);
+        String location = uri.replaceFirst("/?(\\?.*)?$", "") + " "
+                + (endpoint.find() ? endpoint.group(1).replaceFirst("/$", "") : "");
+        return HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(location));
+    }
+}

@@ -1,0 +1,60 @@
+package io.varve.server.membership;
+
+import com.google.common.cache.CacheBuilder;
+import io.varve.protocol.NodeIdentities;
+import io.varve.protocol.v1.Member;
+import io.varve.protocol.v1.NodeDescriptor;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What this node knows about which nodes share its store (R17). It outlasts their entries in the view. Thread-safe. */
+public final class KnownNodes {
+    private static final int MAX_NODE_COUNT = 16_384;
+
+    /** The latest entry of each node. One with incarnation 0 comes from a record, which a copied store has too. */
+    private final Map<String, Member> members = CacheBuilder.newBuilder()
+            .maximumSize(MAX_NODE_COUNT)
+            .<String, Member>build()
+            .asMap();
+
+    private final Set<String> storeIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> legacyMemberIds = ConcurrentHashMap.newKeySet();
+
+    void recordMember(Member member) {
+        NodeDescriptor node = member.getNode();
+        if (member.getIncarnation() == 0) {
+            members.putIfAbsent(node.getId(), member);
+        } else {
+            members.put(node.getId(), member);
+            storeIds.add(node.getStoreId());
+        }
+        if (member.getState() == Member.State.REMOVED) {
+            legacyMemberIds.remove(node.getId());
+        } else if (!NodeIdentities.checksIdentity(node)) {
+            legacyMemberIds.add(node.getId());
+        }
+    }
+
+    boolean isKnown(String id) {
+        return members.get(id) != null;
+    }
+
+    /** Returns node {@code id} if it, or a node that has verified it, has exchanged entries with this one. */
+    public Optional<NodeDescriptor> findVerifiedNode(String id) {
+        return Optional.ofNullable(members.get(id))
+                .filter(member -> member.getIncarnation() > 0)
+                .map(Member::getNode);
+    }
+
+    /** Returns whether a verified node has {@code storeId}. Nodes can reach one store by different URIs. */
+    public boolean isOwnStore(String storeId) {
+        return !storeId.isEmpty() && storeIds.contains(storeId);
+    }
+
+    /** Returns whether a member is of release 0.3.0, whose requests name neither their sender nor their receiver. */
+    public boolean hasLegacyMember() {
+        return !legacyMemberIds.isEmpty();
+    }
+}

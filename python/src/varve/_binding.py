@@ -1,0 +1,78 @@
+"""R17: binds a client to the cluster and the store of its first answer, for its lifetime."""
+
+from varve._connection import create_failure_response
+from varve.v1 import failure_pb2 as failures
+from varve.v1.cluster_pb2 import NodeIdentity
+from varve.v1.service_pb2 import Request, Response
+
+
+class ClusterBinding:
+    def __init__(self, endpoints: list[str]) -> None:
+        self.is_bound = False
+        self._endpoints = endpoints
+        # Nodes of release 0.3.0 report no store id.
+        self._cluster_id = self._store_id = ""
+        # What the cluster has reported for each address. None denotes a node of release 0.3.0.
+        self._nodes: dict[str, NodeIdentity | None] = {}
+
+    def set_receiver(self, request: Request, address: str) -> None:
+        request.ClearField("receiver")
+        node = self._nodes.get(address, NodeIdentity())
+        if self._store_id and node is not None:
+            request.receiver.cluster_id = self._cluster_id
+            request.receiver.node_id = node.node_id
+            # Only an endpoint is trusted after a restart that no other node has reported. Two stores can have one URI.
+            if address in self._endpoints or not node.node_id:
+                request.receiver.store_id = node.store_id or self._store_id
+        elif not request.request_id:
+            # A node of release 0.3.0 includes unknown fields in the digest of a mutation.
+            request.receiver.cluster_id = self._cluster_id
+
+    def verify_response(self, request: Request, address: str, response: Response) -> Response:
+        """Returns `response`, or a connection failure if it is not from this client's cluster."""
+        if response.failure.code == failures.WRONG_CLUSTER:
+            return self._describe_mismatch(address)
+        if response.HasField("responder") or _reports_cluster_state(response):
+            if not (request.receiver.store_id or request.receiver.node_id):
+                if not self._try_bind(response):
+                    return self._describe_mismatch(address)
+            elif not response.HasField("responder"):
+                message = f"The node at {address} did not confirm that it belongs to the cluster"
+                return create_failure_response(failures.CONNECTION_LOST, message)
+            self._record_nodes(response)
+        return response
+
+    def _try_bind(self, response: Response) -> bool:
+        cluster_id = response.responder.cluster_id or response.cluster.cluster_id or self._cluster_id
+        store_id = response.responder.store_id or self._store_id
+        if self._cluster_id not in ("", cluster_id) or self._store_id not in ("", store_id):
+            return False
+        self._cluster_id, self._store_id, self.is_bound = cluster_id, store_id, True
+        return True
+
+    def _record_nodes(self, response: Response) -> None:
+        if response.HasField("cluster"):
+            for node in response.cluster.nodes:
+                identity = NodeIdentity(store_id=node.store_id, node_id=node.id)
+                self._nodes[node.address] = identity if node.store_id else None
+            for shard in response.cluster.shards:
+                self._record_node_id(shard.leader_address, shard.leader_node_id)
+        self._record_node_id(response.leader_address, response.leader_node_id)
+
+    def _record_node_id(self, address: str, node_id: str) -> None:
+        if node_id:
+            node = self._nodes[address] = self._nodes.get(address) or NodeIdentity()
+            node.node_id = node_id
+
+    def _describe_mismatch(self, address: str) -> Response:
+        return create_failure_response(
+            failures.UNREACHABLE,
+            f"Cannot reach cluster {self._cluster_id} at {address}: another cluster or store answers there. "
+            "After a restore or a move of the store, create a new client",
+        )
+
+
+def _reports_cluster_state(response: Response) -> bool:
+    """Returns false for the failures that a connection or a listener can produce before any identity is checked."""
+    outcome_class = response.failure.outcome_class
+    return not response.HasField("failure") or outcome_class in (failures.REFUSED, failures.IDENTITY_REUSED)
