@@ -86,7 +86,8 @@ public final class Node implements RequestHandler, MonitoredNode {
         loop = new ControlLoop(
                 environment, runtime.controlLoop(), peerVerifier.wrapTransport(runtime.controlTransport()));
         TimedStore timedStore = new TimedStore(runtime.store(), loop);
-        store = new StoreClient(timedStore, identity.format(), environment, ZoneOpener.forStore(runtime.store()));
+        store = new StoreClient(
+                timedStore, identity.format(), environment, ZoneOpener.forStore(runtime.store(), location));
         ShardContext context = new ShardContext(
                 store,
                 new IndexCache(options.indexCacheBytes(), environment),

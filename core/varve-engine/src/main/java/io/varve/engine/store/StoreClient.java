@@ -118,6 +118,10 @@ public final class StoreClient implements AutoCloseable {
         return new StoreClient(zone.store, format, environment, eventLoop, zones, zone.writeFailures, zone, this);
     }
 
+    public ZoneOwnership getZoneOwnership() {
+        return zones.ownership;
+    }
+
     /** Returns the process's thread-safe cache of the zones of streams. */
     public Map<Long, ZonesFooter> getZonesByStream() {
         return zones.zonesByStream;

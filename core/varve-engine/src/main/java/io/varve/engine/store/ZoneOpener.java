@@ -15,6 +15,26 @@ public interface ZoneOpener {
     /** Returns a store that the caller closes. */
     ObjectStore openZone(String uri);
 
+    default StoreLocation getMainLocation() {
+        return StoreLocation.UNKNOWN;
+    }
+
+    /** Like {@link #forStore(ObjectStore)}, for a process that writes to zones. */
+    static ZoneOpener forStore(ObjectStore mainStore, StoreLocation location) {
+        ZoneOpener opener = forStore(mainStore);
+        return new ZoneOpener() {
+            @Override
+            public ObjectStore openZone(String uri) {
+                return opener.openZone(uri);
+            }
+
+            @Override
+            public StoreLocation getMainLocation() {
+                return location;
+            }
+        };
+    }
+
     static ZoneOpener forStore(ObjectStore mainStore) {
         return mainStore instanceof ZoneOpener opener ? opener : uri -> ObjectStores.open(URI.create(uri));
     }

@@ -17,6 +17,8 @@ final class ZoneRegistry {
             .<Long, ZonesFooter>build()
             .asMap();
 
+    final ZoneOwnership ownership;
+
     private final ZoneOpener opener;
     private final WriteFailures mainFailures;
     private final Map<String, StoreClient> clientsByUri = new HashMap<>();
@@ -24,6 +26,7 @@ final class ZoneRegistry {
 
     ZoneRegistry(ObjectStore mainStore, ZoneOpener opener, WriteFailures mainFailures) {
         this.mainFailures = mainFailures;
+        ownership = new ZoneOwnership(opener.getMainLocation());
         this.opener = uri -> uri.equals(ZoneOpener.SUBSTITUTE_URI)
                 ? new PrefixedStore(mainStore, ZoneOpener.SUBSTITUTE_PREFIX)
                 : opener.openZone(uri);

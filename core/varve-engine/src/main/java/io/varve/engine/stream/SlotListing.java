@@ -3,6 +3,7 @@ package io.varve.engine.stream;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.ZoneOpener;
+import io.varve.engine.store.ZoneOwnership;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ListPage;
@@ -35,6 +36,7 @@ public final class SlotListing {
 
     private final long streamId;
     private final Map<StoreClient, List<SlotKey>> keysByStore = new LinkedHashMap<>();
+    private final Map<StoreClient, StoreClient> mainStoreByZone = new HashMap<>();
     private final Set<String> omittedZones = new HashSet<>();
     private final NavigableSet<Long> segmentSlots = new TreeSet<>();
     private final NavigableSet<Long> usedSlots = new TreeSet<>();
@@ -109,6 +111,9 @@ public final class SlotListing {
     private static CompletableFuture<Boolean> listZone(
             StoreClient store, String uri, String prefix, Map<Long, SlotListing> listings) {
         StoreClient zoneStore = store.newZoneChild(uri);
+        if (!uri.equals(ZoneOpener.SUBSTITUTE_URI)) {
+            listings.values().forEach(listing -> listing.mainStoreByZone.put(zoneStore, store));
+        }
         CompletableFuture<List<ListPage.Entry>> result = listEntries(zoneStore, prefix);
         Cancellable timer = store.getEventLoop().schedule(ZONE_TIMEOUT_NANOS, () -> result.cancel(false));
         return result.handleAsync(
@@ -163,8 +168,18 @@ public final class SlotListing {
 
     CompletableFuture<Void> deleteGarbage(StreamRecord record) {
         return CompletableFuture.allOf(keysByStore.entrySet().stream()
-                .map(keys -> keys.getKey().deleteObjects(findGarbage(keys.getValue(), record)))
+                .map(keys -> deleteKeys(keys.getKey(), findGarbage(keys.getValue(), record)))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** R18: deletes nothing in a zone unless the stream belongs to this main store. */
+    private CompletableFuture<Void> deleteKeys(StoreClient store, List<String> keys) {
+        StoreClient mainStore = mainStoreByZone.get(store);
+        return mainStore == null || keys.isEmpty()
+                ? store.deleteObjects(keys)
+                : StreamZones.findAccess(mainStore, streamId)
+                        .thenCompose(access ->
+                                store.deleteObjects(access == ZoneOwnership.Access.DELETE ? keys : List.of()));
     }
 
     private static List<String> findGarbage(List<SlotKey> keys, StreamRecord record) {

@@ -7,6 +7,7 @@ import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.ZoneOpener;
+import io.varve.engine.store.ZoneOwnership;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult;
@@ -79,7 +80,8 @@ public final class StreamZones {
     }
 
     static CompletableFuture<Void> writeZones(StoreClient store, long streamId, List<Zone> zones) {
-        ZonesFooter.Builder builder = ZonesFooter.newBuilder();
+        ZonesFooter.Builder builder =
+                ZonesFooter.newBuilder().setOwnerUri(store.getZoneOwnership().getOwnerUri());
         zones.forEach(zone -> builder.addZonesBuilder().setUri(zone.uri()).setMarker(zone.marker()));
         ZonesFooter footer = builder.build();
         String key = StreamLayout.getZonesKey(streamId);
@@ -99,6 +101,25 @@ public final class StreamZones {
                 .thenApply(footer -> footer.getZonesList().stream()
                         .map(zone -> new Zone(zone.getUri(), store.newZoneChild(zone.getUri()), zone.getMarker()))
                         .toList());
+    }
+
+    /** R18: returns what this process may change in the zones of {@code streamId}. */
+    static CompletableFuture<ZoneOwnership.Access> findAccess(StoreClient store, long streamId) {
+        return readFooter(store, streamId)
+                .thenCompose(footer -> store.getZoneOwnership().findAccess(store, footer));
+    }
+
+    /** R18: fails unless this process may write seals to the zones of {@code streamId}. */
+    static CompletableFuture<Void> requireSealAccess(StoreClient store, long streamId) {
+        return readFooter(store, streamId)
+                .thenCompose(footer -> findAccess(store, streamId).thenAccept(access -> {
+                    if (access == ZoneOwnership.Access.READ) {
+                        throw new CorruptObjectException(
+                                StreamLayout.getZonesKey(streamId),
+                                "names a zonal log of the store '" + footer.getOwnerUri()
+                                        + "', which a copy of that store must not change. If the store was moved, delete the object 'cluster' at its old URI, and give the nodes its --log-store options");
+                    }
+                }));
     }
 
     static CompletableFuture<List<String>> readUris(StoreClient store, long streamId) {

@@ -96,7 +96,9 @@ final class ZonalSlots implements Slots {
     /** S9: another candidate can publish an earlier end, so {@code walker} must not take the included segments as durable. */
     @Override
     public CompletableFuture<Long> sealSlots(long firstSlot, Walker walker) {
-        return loadZones().thenCompose(zones -> sealBatch(zones, firstSlot));
+        return StreamZones.requireSealAccess(store, streamId)
+                .thenCompose(ignored -> loadZones())
+                .thenCompose(zones -> sealBatch(zones, firstSlot));
     }
 
     private CompletableFuture<Long> sealBatch(List<Zone> zones, long firstSlot) {

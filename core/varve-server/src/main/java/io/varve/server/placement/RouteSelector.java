@@ -55,11 +55,10 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
                 .orElse(Destination.UNKNOWN);
     }
 
-    /** A shortage of CPU time also delays the log, and a replica would add to that shortage. */
+    /** A shortage of CPU time also delays the log, and a replica would add to that shortage, so it extends the wait. */
     private boolean isLogStalled() {
         double level = loop.getThreadPressure().getLevel();
-        return level < 1
-                && (double) shard.getStatus().writeStallNanos()
-                        >= (double) STALLED_LOG_NANOS * (1 + MAX_STALL_EXTENSION * level);
+        return (double) shard.getStatus().writeStallNanos()
+                >= (double) STALLED_LOG_NANOS * (1 + MAX_STALL_EXTENSION * level);
     }
 }

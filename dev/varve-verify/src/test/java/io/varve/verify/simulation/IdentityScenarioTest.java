@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** R17: another cluster, or a node on a copy of the store, shares the network and takes over addresses. */
-class IdentityScenarioTest {
+class IdentityScenarioTest implements Scenario {
     private final MultiStoreFixture fixture = new MultiStoreFixture();
 
     @Test

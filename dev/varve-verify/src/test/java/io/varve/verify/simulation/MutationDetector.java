@@ -17,6 +17,8 @@ public final class MutationDetector {
             StreamScenarioTest.class,
             SlowKeyScenarioTest.class,
             ZonalLogTest.class,
+            IdentityScenarioTest.class,
+            ZoneOwnershipTest.class,
             JobOutcomeTest.class,
             RetentionScenarioTest.class);
 

@@ -2,5 +2,5 @@ package io.varve.verify.simulation;
 
 /** A class of scripted tests that {@link MutationDetector} can run. */
 interface Scenario {
-    void checkInvariants();
+    default void checkInvariants() {}
 }

@@ -1,0 +1,119 @@
+package io.varve.engine.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.engine.format.ZonesFooter;
+import io.varve.storage.ByteRange;
+import io.varve.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** R18: decides what this process may change in the zones of a stream, which a copy of the main store names too. Thread-safe. */
+public final class ZoneOwnership {
+    /** A seal can only stop a writer (S3), so it needs less proof than a deletion. */
+    public enum Access {
+        READ,
+        SEAL,
+        DELETE
+    }
+
+    /** What is at the URI of a stream's main store. */
+    private enum OwnerState {
+        THIS_STORE,
+        OTHER_STORE,
+        NO_CLUSTER,
+        UNREACHABLE
+    }
+
+    private record OwnerCheck(CompletableFuture<OwnerState> state, long startNanos) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ZoneOwnership.class);
+    private static final String CLUSTER_KEY = "cluster";
+    private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final StoreLocation location;
+
+    @GuardedBy("this")
+    private final Map<String, OwnerCheck> checksByUri = new HashMap<>();
+
+    ZoneOwnership(StoreLocation location) {
+        this.location = location;
+    }
+
+    /** Returns the owner of the streams that this process writes. */
+    public String getOwnerUri() {
+        return location.uri();
+    }
+
+    /** Returns the access to the stream with {@code zones}. The future completes on the event loop of the main {@code store}. */
+    public CompletableFuture<Access> findAccess(StoreClient store, ZonesFooter zones) {
+        boolean isConfigured = zones.getZonesList().stream()
+                .anyMatch(zone -> location.logStores().contains(zone.getUri()));
+        if (!zones.hasOwnerUri()) {
+            return CompletableFuture.completedFuture(isConfigured ? Access.DELETE : Access.SEAL);
+        }
+        if (StoreLocation.computeStoreId(zones.getOwnerUri()).equals(StoreLocation.computeStoreId(location.uri()))) {
+            return CompletableFuture.completedFuture(Access.DELETE);
+        }
+        return checkOwner(store, zones.getOwnerUri())
+                .thenApplyAsync(
+                        state -> switch (state) {
+                            case THIS_STORE -> Access.DELETE;
+                            case OTHER_STORE -> Access.READ;
+                            case NO_CLUSTER -> isConfigured ? Access.DELETE : Access.READ;
+                            case UNREACHABLE -> isConfigured ? Access.SEAL : Access.READ;
+                        },
+                        store.getEventLoop());
+    }
+
+    private synchronized CompletableFuture<OwnerState> checkOwner(StoreClient store, String uri) {
+        long nowNanos = store.getEnvironment().nanoTime();
+        OwnerCheck check = checksByUri.get(uri);
+        if (check == null
+                || (nowNanos - check.startNanos() >= CHECK_INTERVAL_NANOS
+                        && check.state().getNow(OwnerState.UNREACHABLE) != OwnerState.THIS_STORE)) {
+            CompletableFuture<OwnerState> state = CompletableFuture.supplyAsync(
+                            () -> store.newZoneChild(uri), store.getEventLoop())
+                    .thenCompose(owner -> readOwnerState(store, owner))
+                    .exceptionally(error -> OwnerState.UNREACHABLE);
+            store.getEventLoop().schedule(CHECK_TIMEOUT_NANOS, () -> state.complete(OwnerState.UNREACHABLE));
+            state.thenAccept(result -> {
+                if (result != OwnerState.THIS_STORE) {
+                    LOGGER.warn("A zonal log stream was written for the store '{}', whose state is {}", uri, result);
+                }
+            });
+            check = new OwnerCheck(state, nowNanos);
+            checksByUri.put(uri, check);
+        }
+        return check.state();
+    }
+
+    private static CompletableFuture<OwnerState> readOwnerState(StoreClient store, StoreClient owner) {
+        return owner.readObject(
+                        CLUSTER_KEY,
+                        ByteRange.all(),
+                        Priority.FOREGROUND,
+                        object -> ObjectFormat.detectFormat(CLUSTER_KEY, object))
+                .thenCompose(format -> format.equals(Optional.of(store.getFormat()))
+                        ? compareStores(store, owner)
+                        : CompletableFuture.completedFuture(OwnerState.NO_CLUSTER));
+    }
+
+    /** Two URIs name one store if a new object in the first is in the second. */
+    private static CompletableFuture<OwnerState> compareStores(StoreClient store, StoreClient owner) {
+        String key = "probe/"
+                + HexFormat.of().toHexDigits(store.getEnvironment().getRandom().nextLong());
+        return store.createObject(key, ByteBuffer.allocate(1), Priority.FOREGROUND)
+                .thenCompose(token -> owner.readObject(key, ByteRange.all(), Priority.FOREGROUND, StoredObject::token))
+                .thenApply(found -> found.isPresent() ? OwnerState.THIS_STORE : OwnerState.OTHER_STORE)
+                .whenComplete((state, error) -> store.deleteObjects(List.of(key)));
+    }
+}

@@ -1,0 +1,76 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.stream.StreamLayout;
+import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** R18: a killed node has left its commits in a zonal log, and another node starts on a store with a different URI. */
+class ZoneOwnershipTest implements Scenario {
+    private static final String[] ZONES = {"zone-a", "zone-b", "zone-c"};
+
+    private final MultiStoreFixture fixture = new MultiStoreFixture();
+    private final List<String> zoneKeys;
+
+    ZoneOwnershipTest() {
+        RunningNode node = fixture.startNode("a", "production", ZONES);
+        fixture.commitToAll(fixture.createDatabases("a:7400"));
+        node.process().kill();
+        fixture.runSeconds(1);
+        zoneKeys = fixture.listKeys(ZONES[0]);
+    }
+
+    @Test
+    void nodeOnCopyChangesNoZoneOfOriginal() {
+        fixture.copyStore("production", "rehearsal");
+        fixture.startNode("b", "rehearsal");
+        fixture.runSeconds(60);
+
+        assertThat(fixture.readVersions("b:7400")).containsOnly(1L);
+        assertThat(fixture.listKeys(ZONES[0])).isEqualTo(zoneKeys);
+        fixture.startNode("a", "production", ZONES);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+    }
+
+    @Test
+    void nodeOnCopyWithEqualLogStoresDeletesNothing() {
+        fixture.copyStore("production", "rehearsal");
+        fixture.startNode("b", "rehearsal", ZONES);
+        fixture.runSeconds(60);
+
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(zoneKeys);
+    }
+
+    @Test
+    void movedStoreTakesOverItsZones() {
+        fixture.copyStore("production", "moved");
+        fixture.getStore("production")
+                .getObjects()
+                .delete(List.of(ClusterIdentity.KEY))
+                .join();
+
+        verifyOwnership("moved", ZONES);
+    }
+
+    @Test
+    void aliasOfStoreTakesOverItsZones() {
+        fixture.addAlias("production", "proxy");
+
+        verifyOwnership("proxy");
+    }
+
+    private void verifyOwnership(String uri, String... logStores) {
+        fixture.startNode("b", uri, logStores);
+        fixture.commitToAll(fixture.newClientBuilder("b:7400").build());
+        fixture.runSeconds(60);
+
+        assertThat(fixture.readVersions("b:7400")).containsOnly(2L);
+        assertThat(fixture.listKeys(ZONES[0]))
+                .doesNotContainAnyElementsOf(zoneKeys.stream()
+                        .filter(key -> StreamLayout.parseSlotKey(key).isPresent())
+                        .toList());
+    }
+}
