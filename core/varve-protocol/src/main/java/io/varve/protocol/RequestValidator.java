@@ -272,7 +272,10 @@ public final class RequestValidator {
                 table);
         checkArgument(
                 !change.getDrop()
-                        || (change.getAddedBlocksCount() == 0 && !change.hasMetadata() && !change.getTruncate()),
+                        || (change.getAddedBlocksCount() == 0
+                                && change.getStagedBlockCount() == 0
+                                && !change.hasMetadata()
+                                && !change.getTruncate()),
                 "Table '%s' is both dropped and changed",
                 table);
         checkLimit("insertion size in bytes", change.getInsertion().getSerializedSize(), Limits.MAX_BOUNDS_BYTES);

@@ -179,8 +179,10 @@ final class GarbageScan {
                         block.getBlock().getAddedVersion(),
                         lineage -> lineage.containsBlock(block)
                                 && findDefinition(table, lineage)
-                                        .filter(definition -> definition.getFirstBlockId()
-                                                <= block.getBlock().getId())
+                                        // Release 0.3.0 accepted staged blocks in the commit that dropped their table.
+                                        .filter(definition -> !definition.getDropped()
+                                                && definition.getFirstBlockId()
+                                                        <= block.getBlock().getId())
                                         .isPresent());
     }
 

@@ -72,6 +72,23 @@ class ReleaseTest {
         assertThat(leader.readTable(2)).containsExactly("retained");
     }
 
+    /** Release 0.3.0 accepted this commit. The fixture does not validate it. */
+    @Test
+    void releasesBlocksThatWereStagedForDroppedTable() {
+        leader.execute(fixture.newCommit());
+        TestTransaction transaction = new TestTransaction(fixture, leader);
+        transaction.stageBatch(leader, 0, "staged");
+        Request.Builder commit = transaction.newCommit(1, "staged");
+        commit.getCommitBuilder().getChangesBuilder(0).setDrop(true);
+        long version = leader.execute(commit).getReceipt().getVersion();
+        fixture.environment.runFor(Duration.ofMinutes(5));
+        assertThat(fixture.listKeys("data/")).hasSize(1);
+        leader.execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(version)));
+        fixture.environment.runFor(Duration.ofMinutes(5));
+        assertThat(fixture.listKeys("data/")).isEmpty();
+    }
+
     private void flipFirstBit(String key) {
         byte[] bytes = fixture.readObject(key);
         bytes[0] ^= 1;
