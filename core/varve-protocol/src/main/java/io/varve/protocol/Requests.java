@@ -224,4 +224,9 @@ public final class Requests {
                 ? OptionalLong.empty()
                 : OptionalLong.of(RequestId.parse(request.getRequestId()).getIssueTimeMillis());
     }
+
+    /** Returns whether {@code request} can remove versions permanently (R19). */
+    public static boolean isRemoval(Request request) {
+        return request.hasDropDatabase() || request.hasExpireVersions() || request.hasDeleteTag();
+    }
 }

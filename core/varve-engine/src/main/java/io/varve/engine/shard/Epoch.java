@@ -127,7 +127,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
                 writer.getAppendedPosition() + 1,
                 packer.getOpenPack(),
                 wallClock.readTime(clientTimeMillis),
-                clock.getTimeMillis(),
+                clock.getTimeMicros(),
                 stepBytes);
     }
 

@@ -279,6 +279,9 @@ final class Leader {
         LogStatus.Builder status = LogStatus.newBuilder()
                 .setLogPosition(epoch.getWriter().getDurablePosition())
                 .setUploadGeneration(request.getForUpload() ? uploadGenerations.acquireGeneration(view) : 0);
+        if (!request.getForUpload()) {
+            status.setShardTimeUs(epoch.getClock().getTimeMicros());
+        }
         return Response.newBuilder().setLogStatus(status).build();
     }
 

@@ -79,10 +79,12 @@ public final class Shard {
     public CompletableFuture<Response> executeAsLeader(Request request) {
         // Every keyed commit waits for this answer (R10). A position is published before the replies that need it.
         if (request.hasGetLogPosition() && !request.getGetLogPosition().getForUpload()) {
-            ShardStatus status = getStatus();
-            if (status.isLeader()) {
+            Leader leader = state.leader();
+            if (leader != null) {
                 return CompletableFuture.completedFuture(Response.newBuilder()
-                        .setLogStatus(LogStatus.newBuilder().setLogPosition(status.durablePosition()))
+                        .setLogStatus(LogStatus.newBuilder()
+                                .setLogPosition(leader.getEpoch().getWriter().getDurablePosition())
+                                .setShardTimeUs(leader.getEpoch().getClock().estimateTimeMicros()))
                         .build());
             }
         }

@@ -26,6 +26,9 @@ final class ShardClock {
     private long lastAdvanceNanos;
     private long lastProgressNanos;
 
+    /** The shard time less {@link Environment#nanoTime}. It never increases. */
+    private volatile long offsetNanos;
+
     ShardClock(Environment environment, long startMillis, Supplier<OptionalLong> oldestWriteNanos) {
         this.environment = environment;
         this.oldestWriteNanos = oldestWriteNanos;
@@ -33,11 +36,22 @@ final class ShardClock {
         this.graceEndNanos = timeNanos + GRACE_PERIOD.toNanos();
         this.lastAdvanceNanos = environment.nanoTime();
         this.lastProgressNanos = lastAdvanceNanos;
+        this.offsetNanos = timeNanos - lastAdvanceNanos;
     }
 
     long getTimeMillis() {
         advanceTime();
         return TimeUnit.NANOSECONDS.toMillis(timeNanos);
+    }
+
+    long getTimeMicros() {
+        advanceTime();
+        return TimeUnit.NANOSECONDS.toMicros(timeNanos);
+    }
+
+    /** Any thread may call this. The result exceeds an earlier {@link #getTimeMicros} by at most the real time since. */
+    long estimateTimeMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(environment.nanoTime() + offsetNanos);
     }
 
     /** Returns how long past its deadline a lease holds now. It does not accumulate over stops or failovers. */
@@ -58,6 +72,7 @@ final class ShardClock {
                 && nowNanos - oldestWriteNanos.get().orElse(nowNanos) > MAX_GAP_NANOS;
         // A pause counts a little, so that time still passes on an event loop that is always late.
         timeNanos += isStalled ? 0 : Math.min(gapNanos, MAX_GAP_NANOS);
+        offsetNanos = timeNanos - nowNanos;
         if (isStalled || gapNanos > MAX_GAP_NANOS) {
             graceEndNanos = timeNanos + GRACE_PERIOD.toNanos();
         }

@@ -7,6 +7,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.BlockLocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The input and output of one step of the state machine. A decision reads one state, does not see its own records, and
@@ -17,7 +18,7 @@ public final class Decision {
     private final long logPosition;
     private final OpenPack openPack;
     private final WallTime wallTime;
-    private final long shardTimeMillis;
+    private final long shardTimeMicros;
     private final int stepBytes;
     private final List<ByteString> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
@@ -30,13 +31,13 @@ public final class Decision {
             long logPosition,
             OpenPack openPack,
             WallTime wallTime,
-            long shardTimeMillis,
+            long shardTimeMicros,
             int stepBytes) {
         this.view = view;
         this.logPosition = logPosition;
         this.openPack = openPack;
         this.wallTime = wallTime;
-        this.shardTimeMillis = shardTimeMillis;
+        this.shardTimeMicros = shardTimeMicros;
         this.stepBytes = stepBytes;
     }
 
@@ -74,7 +75,11 @@ public final class Decision {
 
     /** Returns the time of the shard's monotonic clock, which continues from one leader to the next. */
     public long getShardTimeMillis() {
-        return shardTimeMillis;
+        return TimeUnit.MICROSECONDS.toMillis(shardTimeMicros);
+    }
+
+    public long getShardTimeMicros() {
+        return shardTimeMicros;
     }
 
     /** Returns the size after which work of unbounded length should continue in another decision. */
