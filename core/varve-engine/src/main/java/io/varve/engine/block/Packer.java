@@ -43,6 +43,9 @@ public final class Packer {
     /** Checkpoints wait for a rebuilt pack. But after a failover many shards rebuild one, while commits need the CPU. */
     private static final int PARALLEL_READ_COUNT = 2;
 
+    /** Applies while commits or takeovers wait for the memory that the checkpoint frees. */
+    private static final int URGENT_READ_COUNT = 64;
+
     private final ShardLog log;
     private final StoreClient store;
     private final LogWriter writer;
@@ -53,6 +56,7 @@ public final class Packer {
     private CompletableFuture<Void> ownWrites = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> inheritedWrites = CompletableFuture.completedFuture(null);
     private long bufferedBytes;
+    private int readCount = PARALLEL_READ_COUNT;
 
     /** Takes over the {@code inherited} blocks of earlier epochs, and appends the registration of their open pack. */
     public Packer(ShardLog log, LogWriter writer, Index index, UnsettledBlocks inherited) {
@@ -121,6 +125,10 @@ public final class Packer {
         return ownWrites;
     }
 
+    public void expediteInheritedPacks() {
+        readCount = URGENT_READ_COUNT;
+    }
+
     /** Stores the packs of earlier epochs. After a failure, the next call continues. */
     public CompletableFuture<Void> settleInheritedPacks() {
         if (inheritedWrites.isDone() && !inheritedPacks.isEmpty()) {
@@ -145,16 +153,21 @@ public final class Packer {
     }
 
     private CompletableFuture<Void> rebuildPack(String name, List<LogSection> sections) {
-        return readPackBody(store, inheritedRoot, sections)
+        return readPackBody(store, inheritedRoot, sections, readCount)
                 .thenCompose(body -> writePack(name, encodePack(name, List.of(body))));
     }
 
     /** Reads the blocks of a pack from the segments of its {@code sections}, which follow the checkpoint of {@code root}. */
     public static CompletableFuture<ByteString> readPackBody(StoreClient store, Root root, List<LogSection> sections) {
+        return readPackBody(store, root, sections, PARALLEL_READ_COUNT);
+    }
+
+    private static CompletableFuture<ByteString> readPackBody(
+            StoreClient store, Root root, List<LogSection> sections, int readCount) {
         Map<Integer, ByteString> partsByOffset = new TreeMap<>();
         return Futures.runConcurrently(
                         sections,
-                        PARALLEL_READ_COUNT,
+                        readCount,
                         section -> readBlocks(store, root.getSegmentKey(section), section)
                                 .thenAccept(part -> partsByOffset.put(section.getPackOffset(), part)),
                         store.getEventLoop())

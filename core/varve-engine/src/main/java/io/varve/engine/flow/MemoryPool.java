@@ -102,6 +102,10 @@ public final class MemoryPool {
         }
     }
 
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
     public long getUsedBytes(Stage stage) {
         return usedBytes.get(stage.ordinal());
     }

@@ -79,6 +79,9 @@ final class Checkpointer implements Sweeper.Checkpoints {
         if (!isRequested && !isDue(nowNanos - lastCheckpointNanos)) {
             return CompletableFuture.completedFuture(null);
         }
+        if (pressure.measureMemoryBacklog() >= TRIGGER_BACKLOG || pressure.isNodeAboveWatermark()) {
+            epoch.getPacker().expediteInheritedPacks();
+        }
         // This can fail on a damaged segment, so it precedes the freeze, which cannot be undone.
         return epoch.getPacker()
                 .settleInheritedPacks()

@@ -3,6 +3,7 @@ package io.varve.server.http;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.netty.channel.Channel;
+import io.varve.server.security.ConnectionLimits;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * connections can fail a health check. Thread-safe.
  */
 final class ConnectionTable {
-    static final int MAX_CONNECTION_COUNT = 4096;
+    static final int MAX_CONNECTION_COUNT = ConnectionLimits.PROCESS.getMaxHttpCount();
 
     /** The connections that have sent no authenticated request, oldest first. */
     private final Set<Channel> anonymous = new LinkedHashSet<>();

@@ -11,7 +11,7 @@ import java.util.function.LongPredicate;
  * An HTTP request that passed the browser checks and authentication.
  *
  * @param grant the caller's rights. A handler reveals nothing about a database that it does not cover
- * @param memoryReserver reserves bytes for a large reply until it is written, or returns false at the limit
+ * @param memoryReserver sets the bytes that a large reply reserves until it is written, or returns false at the limit
  */
 public record HttpCall(
         Map<String, List<String>> parameters,

@@ -45,7 +45,10 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     private final ConnectionTable connections;
     private final MemoryPool memoryPool;
     private final UnreadResponses unreadResponses;
-    private final ByteString.Output body = ByteString.newOutput();
+
+    /** Replaced after each request, because a reset would keep its largest buffer. */
+    private ByteString.Output body = ByteString.newOutput();
+
     private HttpMemory memory;
     /** The request whose body is arriving. */
     private @Nullable AdmittedRequest admitted;
@@ -148,7 +151,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
         isRefused = true;
         connections.finishRequest(context.channel());
         admitted = null;
-        body.reset();
+        body = ByteString.newOutput();
         memory.release();
         context.writeAndFlush(encodeReply(reply, false));
         restartTimeout(context);
@@ -162,9 +165,9 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
                 request.accept(),
                 body.toByteString(),
                 request.grant(),
-                memory::tryReserveResponse);
+                memory::tryResizeResponse);
         admitted = null;
-        body.reset();
+        body = ByteString.newOutput();
         CompletableFuture.completedFuture(call)
                 .thenCompose(request.handler()::handleCall)
                 .exceptionally(error -> HttpReply.ofResponse(ErrorResponses.describeError(error)))

@@ -35,14 +35,20 @@ final class HttpMemory {
         }
         bodyBytes = size;
         bodyReservation = pool.newReservation(Stage.REQUESTS, getOwner(grant, size));
-        return bodyReservation.tryResize(size);
+        // The last buffer of a body can have half its size, and be nearly empty.
+        return bodyReservation.tryResize(size + size / 2);
     }
 
-    synchronized boolean tryReserveResponse(long byteCount) {
-        if (isReleased || !pool.tryAddBytes(Stage.RESPONSES, byteCount, 0)) {
+    synchronized boolean tryResizeResponse(long byteCount) {
+        if (isReleased) {
             return false;
         }
-        responseBytes += byteCount;
+        if (byteCount <= responseBytes) {
+            pool.addBytes(Stage.RESPONSES, byteCount - responseBytes);
+        } else if (!pool.tryAddBytes(Stage.RESPONSES, byteCount - responseBytes, 0)) {
+            return false;
+        }
+        responseBytes = byteCount;
         return true;
     }
 

@@ -6,6 +6,7 @@ import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.QueuedWork;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
@@ -27,6 +28,9 @@ public final class JsonApi {
 
     /** The nodes of the trees can take this many times the size of their text, up to the limit on tokens. */
     private static final int TREE_FACTOR = 50;
+
+    /** A reply is printed into a buffer that doubles, and copied to two strings and to bytes. */
+    private static final int PRINT_COPY_COUNT = 5;
 
     private static final long MAX_TREE_BYTES = 64 << 20;
 
@@ -81,25 +85,49 @@ public final class JsonApi {
         }
         // The response to a mutation is small, and must never be replaced with a claim that it was not admitted.
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
+        String owner = Authorizer.getOwner(call.grant(), request);
         return authorizer
                 .executeRequest(call.grant(), request)
                 .thenCompose(response -> isMutation
-                        ? submitTurn(
-                                request.getDatabase(), QueuedWork.Lane.PRIORITY, () -> HttpReply.ofResponse(response))
-                        : submitTurn(
-                                request.getDatabase(),
-                                QueuedWork.Lane.READ,
-                                () -> encodeRead(call, request, response)));
+                        ? submitTurn(owner, QueuedWork.Lane.PRIORITY, () -> HttpReply.ofResponse(response))
+                        : queueRead(call, owner, request, response));
+    }
+
+    /** {@code response} stays on the heap while it waits for a thread. */
+    private CompletableFuture<HttpReply> queueRead(HttpCall call, String owner, Request request, Response response) {
+        MemoryPool.Reservation reservation = flowControl.memoryPool().newReservation(Stage.REQUESTS, owner);
+        if (!reservation.tryResize(RequestMemory.estimateResponseBytes(response))) {
+            return CompletableFuture.completedFuture(HttpReply.ofResponse(readShedder.apply(request)));
+        }
+        return submitTurn(owner, QueuedWork.Lane.READ, () -> encodeRead(call, request, response))
+                .whenComplete((reply, error) -> reservation.release());
     }
 
     private HttpReply encodeRead(HttpCall call, Request request, Response response) {
         boolean isRaw = response.hasBlockContent() && call.accept().contains(OCTET_STREAM);
-        long estimatedSize = isRaw
-                ? Integer.toUnsignedLong(response.getBlockContent().getBlock().getUncompressedSize())
-                : 2L * response.getSerializedSize();
-        if (!call.memoryReserver().test(estimatedSize)) {
+        long encodingBytes = isRaw
+                ? RequestMemory.estimateArrayBytes(Integer.toUnsignedLong(
+                        response.getBlockContent().getBlock().getUncompressedSize()))
+                : estimatePrintBytes(response);
+        if (!call.memoryReserver().test(encodingBytes)) {
             return HttpReply.ofResponse(readShedder.apply(request));
         }
+        HttpReply reply = encodeResponse(response, isRaw);
+        return call.memoryReserver()
+                        .test(RequestMemory.estimateArrayBytes(reply.body().size()))
+                ? reply
+                : HttpReply.ofResponse(readShedder.apply(request));
+    }
+
+    /** Base64 adds a third. The field names of a page take about as much as its objects. */
+    private static long estimatePrintBytes(Response response) {
+        long byteCount = response.hasBlockContent()
+                ? response.getSerializedSize()
+                : RequestMemory.estimateResponseBytes(response);
+        return PRINT_COPY_COUNT * RequestMemory.estimateArrayBytes(byteCount + byteCount / 3);
+    }
+
+    private static HttpReply encodeResponse(Response response, boolean isRaw) {
         if (!isRaw) {
             return HttpReply.ofResponse(response);
         }

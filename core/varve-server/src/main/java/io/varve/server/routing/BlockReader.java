@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.protocol.runtime.Futures;
@@ -43,7 +44,8 @@ public final class BlockReader {
                 .executor(Runnable::run)
                 .maximumWeight(cacheBytes)
                 .weigher((CacheKey key, CompletableFuture<ByteString> data) -> key.locations().stream()
-                        .mapToInt(location -> location.getSize() + ENTRY_OVERHEAD_BYTES)
+                        .mapToInt(location ->
+                                (int) RequestMemory.estimateArrayBytes(location.getSize()) + ENTRY_OVERHEAD_BYTES)
                         .sum())
                 .build();
     }
@@ -79,7 +81,7 @@ public final class BlockReader {
                 return ErrorResponses.rejectRequest(e);
             }
             MemoryPool.Reservation reservation = memoryPool.newReservation(Stage.REQUESTS, request.getDatabase());
-            if (!reservation.tryResize(getSpanBytes(locations))) {
+            if (!reservation.tryResize(RequestMemory.estimateArrayBytes(getSpanBytes(locations)))) {
                 return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
             }
             return readBlock(block, new CacheKey(shard, locations))

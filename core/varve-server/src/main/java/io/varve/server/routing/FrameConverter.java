@@ -5,6 +5,7 @@ import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.QueuedWork;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Requests;
 import io.varve.protocol.SectionedFrame;
@@ -24,7 +25,8 @@ record FrameConverter(FlowControl flowControl) {
         }
         MemoryPool.Reservation reservation =
                 flowControl.memoryPool().newReservation(Stage.REQUESTS, request.getDatabase());
-        if (!reservation.tryResize(stored.getData().size())) {
+        if (!reservation.tryResize(
+                RequestMemory.estimateArrayBytes(stored.getData().size()))) {
             return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
         }
         return flowControl
@@ -33,8 +35,16 @@ record FrameConverter(FlowControl flowControl) {
                         request.getDatabase(),
                         QueuedWork.Lane.READ,
                         Requests.getTimeoutNanos(request),
-                        () -> convertFrame(stored))
+                        () -> reservation.tryResize(estimateConversionBytes(stored))
+                                ? convertFrame(stored)
+                                : MemoryPool.EXHAUSTED_RESPONSE)
                 .whenComplete((converted, error) -> reservation.release());
+    }
+
+    /** The stored frame, the content, and a buffer for the new frame. */
+    private static long estimateConversionBytes(BlockContent stored) {
+        return RequestMemory.estimateArrayBytes(stored.getData().size())
+                + 2 * RequestMemory.estimateArrayBytes(stored.getBlock().getUncompressedSize());
     }
 
     private static Response convertFrame(BlockContent stored) {

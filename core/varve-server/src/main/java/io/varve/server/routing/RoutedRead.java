@@ -1,6 +1,7 @@
 package io.varve.server.routing;
 
 import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
@@ -55,7 +56,8 @@ final class RoutedRead {
             Target target = listTargets(source).get(0);
             askTarget(target);
             if (target.leader().isRemote() && !request.hasInternal()) {
-                Cancellable timer = eventLoop.schedule(RESEND_DELAY_NANOS, () -> resendToLeader(target));
+                Cancellable timer = eventLoop.schedule(
+                        Requests.getWaitNanos(request) + RESEND_DELAY_NANOS, () -> resendToLeader(target));
                 result.whenComplete((response, error) -> timer.cancel());
             }
         }

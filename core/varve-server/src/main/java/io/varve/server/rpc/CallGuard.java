@@ -8,6 +8,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
@@ -37,6 +38,10 @@ final class CallGuard implements ServerInterceptor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CallGuard.class);
     private static final String NOT_A_NODE_MESSAGE = "The Peer service requires a token with the permission node";
     private static final double WARNINGS_PER_SECOND = 0.2;
+
+    /** Several times the heap that an open call takes without its messages. */
+    private static final int POOL_BYTES_PER_CALL = 16 << 10;
+
     private static final Response UNAUTHENTICATED =
             Failures.newResponse(FailureCode.UNAUTHENTICATED, Authenticator.FAILURE_MESSAGE);
 
@@ -48,8 +53,12 @@ final class CallGuard implements ServerInterceptor {
      *
      * @param handler authorizes and executes a request
      * @param denialFinder only authorizes a request, and returns null if it is allowed
+     * @param ownerFinder returns who is charged for a request
      */
-    record Caller(RequestHandler handler, Function<Request, @Nullable Response> denialFinder) {
+    record Caller(
+            RequestHandler handler,
+            Function<Request, @Nullable Response> denialFinder,
+            Function<Request, String> ownerFinder) {
         /** Returns a caller whose requests have at most the time until {@code deadline}. */
         Caller withDeadline(@Nullable Deadline deadline) {
             return deadline == null
@@ -57,16 +66,21 @@ final class CallGuard implements ServerInterceptor {
                     : new Caller(
                             request -> handler.handle(
                                     Requests.limitTimeout(request, deadline.timeRemaining(TimeUnit.NANOSECONDS))),
-                            denialFinder);
+                            denialFinder,
+                            ownerFinder);
         }
     }
 
     private final Authenticator authenticator;
     private final RequestHandler node;
     private final Authorizer authorizer;
+    private final AcceptedConnections connections;
+    private final TokenQuota callQuota;
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
 
-    CallGuard(Authenticator authenticator, RequestHandler node) {
+    CallGuard(Authenticator authenticator, RequestHandler node, AcceptedConnections connections, MemoryPool pool) {
+        this.connections = connections;
+        callQuota = new TokenQuota(pool.getCapacityBytes() / POOL_BYTES_PER_CALL);
         this.authenticator = authenticator;
         this.node = node;
         authorizer = new Authorizer(node);
@@ -79,7 +93,14 @@ final class CallGuard implements ServerInterceptor {
         boolean isPeerCall =
                 PeerGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
         if (isPeerCall ? isNode(grant) : grant.isPresent()) {
-            return next.startCall(call, headers);
+            if (tryAdmitCall(call, grant.orElseThrow(), isPeerCall)) {
+                return next.startCall(call, headers);
+            }
+            call.close(
+                    Status.RESOURCE_EXHAUSTED.withDescription(
+                            "Token '" + grant.orElseThrow().name() + "' has too many connections or calls"),
+                    new Metadata());
+            return new ServerCall.Listener<>() {};
         }
         Status status = grant.isEmpty()
                 ? Status.UNAUTHENTICATED.withDescription(Authenticator.FAILURE_MESSAGE)
@@ -95,6 +116,23 @@ final class CallGuard implements ServerInterceptor {
         return new ServerCall.Listener<>() {};
     }
 
+    /** No limit applies to peers, because clients must not be able to make a node look dead. */
+    private boolean tryAdmitCall(ServerCall<?, ?> call, Grant grant, boolean isPeerCall) {
+        if (isPeerCall) {
+            connections.admitPeer(call);
+            return true;
+        }
+        if (!connections.tryAdmitClient(call, grant) || !callQuota.tryAcquire(grant)) {
+            return false;
+        }
+        ReceiveMeter meter = ReceiveMeter.KEY.get();
+        meter.setCloseListener(() -> callQuota.release(grant));
+        if (!grant.coversAllDatabases()) {
+            meter.setOwner("\nreceiver" + Authorizer.getOwner(grant));
+        }
+        return true;
+    }
+
     Caller newPublicCaller(Metadata headers) {
         Supplier<Optional<Grant>> grants = authenticateCaller(headers);
         return new Caller(
@@ -107,14 +145,16 @@ final class CallGuard implements ServerInterceptor {
                 request -> {
                     Optional<Grant> grant = grants.get();
                     return grant.isPresent() ? Authorizer.findDenial(grant.get(), request) : UNAUTHENTICATED;
-                });
+                },
+                request -> Authorizer.getOwner(grants.get().orElse(Grant.NONE), request));
     }
 
     Caller newPeerCaller(Metadata headers) {
         Supplier<Optional<Grant>> grants = authenticateCaller(headers);
         return new Caller(
                 request -> isNode(grants.get()) ? node.handle(request) : CompletableFuture.completedFuture(NOT_A_NODE),
-                request -> isNode(grants.get()) ? null : NOT_A_NODE);
+                request -> isNode(grants.get()) ? null : NOT_A_NODE,
+                request -> isNode(grants.get()) ? request.getDatabase() : Authorizer.getOwner(Grant.NONE));
     }
 
     private Supplier<Optional<Grant>> authenticateCaller(Metadata headers) {

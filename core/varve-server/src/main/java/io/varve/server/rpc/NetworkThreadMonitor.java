@@ -9,6 +9,7 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class NetworkThreadMonitor {
 
     /** Returns the response that sheds {@code request}, or null. */
     @Nullable
-    Response findShedResponse(Request request) {
+    Response findShedResponse(Request request, Function<Request, String> ownerFinder) {
         if (!isMeasuring) {
             isMeasuring = true;
             long startNanos = nanoClock.getAsLong();
@@ -52,9 +53,8 @@ final class NetworkThreadMonitor {
         if (!shedder.isOverloaded() || !Requests.isSheddable(request)) {
             return null;
         }
-        usage.recordBytes(request.getDatabase(), REQUEST_OVERHEAD_BYTES + (long) request.getSerializedSize());
-        return !usage.isBelowMean(request.getDatabase()) && shedder.shouldShed(1, ThreadLocalRandom::current)
-                ? LATE_RESPONSE
-                : null;
+        String owner = ownerFinder.apply(request);
+        usage.recordBytes(owner, REQUEST_OVERHEAD_BYTES + (long) request.getSerializedSize());
+        return !usage.isBelowMean(owner) && shedder.shouldShed(1, ThreadLocalRandom::current) ? LATE_RESPONSE : null;
     }
 }

@@ -7,6 +7,7 @@ import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.protocol.grpc.GrpcSettings;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves memory for a large message while gRPC assembles it, and ends the call if there is none. Confined to the
@@ -15,7 +16,16 @@ import java.util.function.Consumer;
 final class ReceiveMeter extends ServerStreamTracer {
     static final Context.Key<ReceiveMeter> KEY = Context.key("varve-receive-meter");
 
+    /** The limit on the number of calls bounds these. */
+    private static final int MAX_UNRESERVED_BYTES = 4 << 10;
+
+    /** Batches of small requests may exceed their stage by this fraction of the pool. */
+    private static final int OVERDRAFT_DIVISOR = 8;
+
     private final MemoryPool pool;
+    private MemoryPool.@Nullable Reservation ownerReservation;
+    private Runnable closeListener = () -> {};
+    private long maxMessageBytes = Long.MAX_VALUE;
     private Consumer<Status> callCloser = status -> {};
     private long messageBytes;
     private long reservedBytes;
@@ -23,6 +33,23 @@ final class ReceiveMeter extends ServerStreamTracer {
 
     ReceiveMeter(MemoryPool pool) {
         this.pool = pool;
+    }
+
+    void setMaxMessageBytes(long byteCount) {
+        maxMessageBytes = byteCount;
+    }
+
+    /** Limits the incomplete messages of all calls of {@code owner} together. */
+    void setOwner(String owner) {
+        ownerReservation = pool.newReservation(Stage.REQUESTS, owner);
+    }
+
+    void setCloseListener(Runnable listener) {
+        if (isClosed) {
+            listener.run();
+        } else {
+            closeListener = listener;
+        }
     }
 
     void setCallCloser(Consumer<Status> closer) {
@@ -37,18 +64,35 @@ final class ReceiveMeter extends ServerStreamTracer {
     @Override
     public void inboundWireSize(long byteCount) {
         messageBytes += byteCount;
-        if (isClosed || messageBytes <= 2 * GrpcSettings.TARGET_BATCH_BYTES) {
+        if (isClosed) {
             return;
         }
-        // Ending a call leaves its other requests uncertain, so an ordinary message may use the last free bytes.
-        long heldBytes = messageBytes <= ReceivedMessage.MAX_BUFFERED_BYTES ? 0 : reservedBytes;
-        if (pool.tryAddBytes(Stage.REQUESTS, messageBytes - reservedBytes, heldBytes)) {
-            reservedBytes = messageBytes;
-        } else {
-            isClosed = true;
-            callCloser.accept(Status.RESOURCE_EXHAUSTED.withDescription(
-                    "The node has no free memory for a message of over " + messageBytes + " bytes"));
+        if (messageBytes > maxMessageBytes) {
+            closeCall("A message of this method exceeds the limit of " + maxMessageBytes + " bytes");
+        } else if (messageBytes > MAX_UNRESERVED_BYTES && !tryReserveMessage()) {
+            closeCall("The node has no free memory for a message of over " + messageBytes + " bytes");
         }
+    }
+
+    /** Ending a call leaves its other requests uncertain, so an ordinary message may use the last free bytes. */
+    private boolean tryReserveMessage() {
+        boolean isBatch = messageBytes <= 2 * GrpcSettings.TARGET_BATCH_BYTES;
+        if (ownerReservation != null && !isBatch) {
+            return ownerReservation.tryResize(messageBytes - reservedBytes);
+        }
+        long heldBytes = messageBytes <= ReceivedMessage.MAX_BUFFERED_BYTES ? 0 : reservedBytes;
+        if (isBatch && pool.getFreeBytes(Stage.REQUESTS) > -pool.getCapacityBytes() / OVERDRAFT_DIVISOR) {
+            pool.addBytes(Stage.REQUESTS, messageBytes - reservedBytes);
+        } else if (!pool.tryAddBytes(Stage.REQUESTS, messageBytes - reservedBytes, heldBytes)) {
+            return false;
+        }
+        reservedBytes = messageBytes;
+        return true;
+    }
+
+    private void closeCall(String description) {
+        isClosed = true;
+        callCloser.accept(Status.RESOURCE_EXHAUSTED.withDescription(description));
     }
 
     @Override
@@ -60,9 +104,13 @@ final class ReceiveMeter extends ServerStreamTracer {
     public void streamClosed(Status status) {
         isClosed = true;
         releaseMemory();
+        closeListener.run();
     }
 
     private void releaseMemory() {
+        if (ownerReservation != null) {
+            ownerReservation.release();
+        }
         pool.addBytes(Stage.REQUESTS, -reservedBytes);
         reservedBytes = 0;
         messageBytes = 0;

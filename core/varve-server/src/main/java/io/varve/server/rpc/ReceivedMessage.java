@@ -75,6 +75,16 @@ final class ReceivedMessage {
                 });
     }
 
+    void discardBytes() {
+        try {
+            if (detachedStream != null) {
+                detachedStream.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private ByteString copyAndClose(InputStream stream) {
         try (stream) {
             return readBytes(stream, new byte[size], size);
@@ -85,13 +95,7 @@ final class ReceivedMessage {
 
     private static ReceivedMessage receiveMessage(InputStream stream) throws IOException {
         if (!(stream instanceof KnownLength && stream instanceof Detachable detachable)) {
-            byte[] inflated = stream.readNBytes(MAX_BUFFERED_BYTES);
-            if (stream.read() >= 0) {
-                throw Status.RESOURCE_EXHAUSTED
-                        .withDescription(
-                                "A message with grpc-encoding exceeds the limit of " + MAX_BUFFERED_BYTES + " bytes")
-                        .asRuntimeException();
-            }
+            byte[] inflated = readLimitedBytes(stream, MAX_BUFFERED_BYTES);
             return new ReceivedMessage(UnsafeByteOperations.unsafeWrap(inflated), null, inflated.length);
         }
         int size = stream.available();
@@ -102,6 +106,17 @@ final class ReceivedMessage {
             BUFFER.set(new byte[Math.min(MAX_BUFFERED_BYTES, 2 * size)]);
         }
         return new ReceivedMessage(readBytes(stream, BUFFER.get(), size), null, size);
+    }
+
+    /** Returns the rest of {@code stream}, a message that may be compressed, or fails its call if that exceeds {@code maxBytes}. */
+    static byte[] readLimitedBytes(InputStream stream, int maxBytes) throws IOException {
+        byte[] bytes = stream.readNBytes(maxBytes);
+        if (stream.read() >= 0) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("A message with grpc-encoding exceeds the limit of " + maxBytes + " bytes")
+                    .asRuntimeException();
+        }
+        return bytes;
     }
 
     private static ByteString readBytes(InputStream stream, byte[] target, int size) throws IOException {

@@ -1,6 +1,7 @@
 package io.varve.server.rpc;
 
 import com.google.common.base.Throwables;
+import io.grpc.BindableService;
 import io.grpc.Context;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
@@ -27,6 +28,7 @@ import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.ResponseBatch;
 import io.varve.protocol.v1.VarveGrpc;
+import io.varve.server.security.ConnectionLimits;
 import io.varve.server.security.ServerSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,7 +55,7 @@ public final class RpcServer implements AutoCloseable {
 
     private final Set<ServerExchange> exchanges = ConcurrentHashMap.newKeySet();
     private final HealthStatusManager health = new HealthStatusManager();
-    private final AcceptedConnections connections = new AcceptedConnections();
+    private final AcceptedConnections connections;
     private final Map<Executor, NetworkThreadMonitor> threadMonitors = new ConcurrentHashMap<>();
     private final GuardedHandler nodeHandler;
     private final FlowControl flowControl;
@@ -68,11 +70,13 @@ public final class RpcServer implements AutoCloseable {
             GuardedHandler handler,
             ServerSecurity security,
             FlowControl flowControl,
-            UnreadResponses unreadResponses) {
+            UnreadResponses unreadResponses,
+            ConnectionLimits limits) {
+        connections = new AcceptedConnections(limits);
         this.flowControl = flowControl;
         this.unreadResponses = unreadResponses;
         nodeHandler = handler;
-        CallGuard guard = new CallGuard(security.getAuthenticator(), handler);
+        CallGuard guard = new CallGuard(security.getAuthenticator(), handler, connections, flowControl.memoryPool());
         ServerCredentials credentials = security.findKeyManager()
                 .map(keyManager ->
                         TlsServerCredentials.newBuilder().keyManager(keyManager).build())
@@ -105,8 +109,8 @@ public final class RpcServer implements AutoCloseable {
                 .addService(defineService(
                         PeerGrpc.getServiceDescriptor(),
                         defineMethod(PeerGrpc.getExchangeMethod(), newExchangeHandler(guard::newPeerCaller))))
-                .addService(health.getHealthService())
-                .addService(ProtoReflectionServiceV1.newInstance())
+                .addService(limitMessages(health.getHealthService()))
+                .addService(limitMessages(ProtoReflectionServiceV1.newInstance()))
                 .build();
     }
 
@@ -130,7 +134,17 @@ public final class RpcServer implements AutoCloseable {
             ServerSecurity security,
             FlowControl flowControl,
             UnreadResponses unreadResponses) {
-        RpcServer rpcServer = new RpcServer(address, handler, security, flowControl, unreadResponses);
+        return start(address, handler, security, flowControl, unreadResponses, ConnectionLimits.PROCESS);
+    }
+
+    static RpcServer start(
+            InetSocketAddress address,
+            GuardedHandler handler,
+            ServerSecurity security,
+            FlowControl flowControl,
+            UnreadResponses unreadResponses,
+            ConnectionLimits limits) {
+        RpcServer rpcServer = new RpcServer(address, handler, security, flowControl, unreadResponses, limits);
         try {
             rpcServer.server.start();
         } catch (IOException e) {
@@ -176,8 +190,20 @@ public final class RpcServer implements AutoCloseable {
             MethodDescriptor<?, O> method, ServerCallHandler<ReceivedMessage, O> handler) {
         return ServerMethodDefinition.create(
                 method.toBuilder(ReceivedMessage.MARSHALLER, method.getResponseMarshaller())
+                        // gRPC would keep the message of a unary call, outside the memory pool, until the client
+                        // half-closes.
+                        .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
                         .build(),
                 handler);
+    }
+
+    private static ServerServiceDefinition limitMessages(BindableService service) {
+        ServerServiceDefinition definition = service.bindService();
+        return defineService(
+                definition.getServiceDescriptor(),
+                definition.getMethods().stream()
+                        .map(StandardServices::limitMessages)
+                        .toArray(ServerMethodDefinition<?, ?>[]::new));
     }
 
     private static ServerServiceDefinition defineService(

@@ -28,7 +28,7 @@ record ServerCallContext(
         Channel connection,
         NetworkThreadMonitor threadMonitor) {
     CompletableFuture<Response> handleRequest(Request request) {
-        Response shedResponse = threadMonitor.findShedResponse(request);
+        Response shedResponse = threadMonitor.findShedResponse(request, caller.ownerFinder());
         return shedResponse == null
                 ? caller.handler().handle(request)
                 : CompletableFuture.completedFuture(nodeHandler.reportFailure(request, shedResponse));
@@ -40,10 +40,10 @@ record ServerCallContext(
         if (Requests.getKind(header) == Requests.Kind.READ) {
             throw new InvalidProtocolBufferException("No read has " + borrowedBytes.size() + " bytes");
         }
-        MemoryPool.Reservation reservation =
-                flowControl.memoryPool().newReservation(Stage.REQUESTS, header.getDatabase());
+        String owner = caller.ownerFinder().apply(header);
+        MemoryPool.Reservation reservation = flowControl.memoryPool().newReservation(Stage.REQUESTS, owner);
         Response failure = caller.denialFinder().apply(header);
-        if (failure == null && !reservation.tryResize(borrowedBytes.size())) {
+        if (failure == null && !reservation.tryResize(RequestMemory.estimateArrayBytes(borrowedBytes.size()))) {
             failure = MemoryPool.EXHAUSTED_RESPONSE;
         }
         if (failure != null) {
@@ -53,7 +53,7 @@ record ServerCallContext(
         return flowControl
                 .workerQueue()
                 .submitTurn(
-                        header.getDatabase(),
+                        owner,
                         QueuedWork.Lane.MUTATION,
                         Requests.getTimeoutNanos(header),
                         () -> parseAndHandle(header, bytes, reservation))
@@ -90,10 +90,7 @@ record ServerCallContext(
         return nodeHandler.reportFailure(request, UnreadResponses.SHED_RESPONSE);
     }
 
-    /** Closes the socket directly, because the HTTP/2 handler would first wait for the client to read. */
     void closeConnection() {
-        if (connection.isOpen()) {
-            connection.pipeline().firstContext().close();
-        }
+        AcceptedConnections.closeSocket(connection);
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
 import io.varve.protocol.Requests;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +43,16 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     private static final long STALL_CHECK_MILLIS = 250;
     private static final int SMALL_RESPONSE_BYTES = 1 << 10;
     private static final int PAGE_RESPONSE_BYTES = 256 << 10;
+
+    /** So many waiting watches leave most of {@link #MAX_RESERVED_BYTES} to other requests. */
+    private static final int MAX_WATCH_COUNT = 1 << 16;
+
+    private static final Response TOO_MANY_WAITING =
+            Failures.newOverloadResponse("The stream has too many requests in progress for another watch");
     private static final Response DRAINING = Failures.newResponse(FailureCode.UNREACHABLE, "The node is shutting down");
 
-    /** {@code readBytes} is the part of {@code reservedBytes} that is also reserved from the node. */
-    private record Reply(long callId, Response response, int reservedBytes, int readBytes) {}
+    /** {@code readBytes} is the part of {@code reservedBytes} that is also reserved from the node. The node is charged {@code excessBytes} more, for the actual size of {@code response}. */
+    private record Reply(long callId, Response response, int reservedBytes, int readBytes, long excessBytes) {}
 
     private final ServerCall<ReceivedMessage, ResponseBatch> call;
     private final ServerCallContext context;
@@ -55,6 +63,9 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     private final ScheduledExecutorService eventLoop;
     private final FlushScheduler flushScheduler;
     private volatile boolean isDraining;
+
+    /** The sum of {@link Reply#excessBytes} of the queued replies. */
+    private final AtomicLong excessBytes = new AtomicLong();
 
     /** The batch whose requests are not all dispatched. gRPC delivers no other until this is null. */
     private @Nullable IncomingBatch currentBatch;
@@ -186,13 +197,17 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
 
     private boolean tryDispatchParsed(long callId, Request request, int requestBytes) {
         int responseBytes = estimateResponseSize(request);
-        // Thousands of watchers wait at once, and most get a small page.
-        boolean isLargeRead = responseBytes > SMALL_RESPONSE_BYTES
-                && Requests.getKind(request) == Requests.Kind.READ
-                && !request.hasWatch()
-                && !request.hasInternal();
+
+        boolean isLargeRead = responseBytes > SMALL_RESPONSE_BYTES && Requests.getKind(request) == Requests.Kind.READ;
         if (isDraining) {
             awaitResponse(callId, request, CompletableFuture.completedFuture(DRAINING), SMALL_RESPONSE_BYTES, 0);
+        } else if (request.hasWatch() && pendingCallCount >= MAX_WATCH_COUNT) {
+            awaitResponse(
+                    callId,
+                    request,
+                    CompletableFuture.completedFuture(context.nodeHandler().reportFailure(request, TOO_MANY_WAITING)),
+                    SMALL_RESPONSE_BYTES,
+                    0);
         } else if (!isLargeRead || unreadResponses.tryAddBytes(responseBytes, readBytes)) {
             awaitResponse(
                     callId,
@@ -219,10 +234,33 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
         readBytes += nodeBytes;
         pendingCallCount++;
         int maxBlockSize = getMaxBlockSize(request);
-        future.thenAccept(response -> {
-            replies.add(new Reply(callId, limitBlockSize(response, maxBlockSize), byteCount, nodeBytes));
+        boolean isRead = Requests.getKind(request) == Requests.Kind.READ;
+        future.thenAccept(result -> {
+            Response response = limitBlockSize(result, maxBlockSize);
+            long uncoveredBytes = Math.max(
+                    0, RequestMemory.estimateResponseBytes(response) - Math.max(nodeBytes, SMALL_RESPONSE_BYTES));
+            // The response to a mutation must never be replaced with a claim that it was not admitted.
+            boolean isSheddable = isRead && uncoveredBytes > Math.max(nodeBytes, RequestMemory.SMALL_RESPONSE_BYTES);
+            replies.add(
+                    tryAddExcessBytes(uncoveredBytes, isSheddable)
+                            ? new Reply(callId, response, byteCount, nodeBytes, uncoveredBytes)
+                            : new Reply(callId, UnreadResponses.SHED_RESPONSE, byteCount, nodeBytes, 0));
             scheduleFlush();
         });
+    }
+
+    /** Runs on the thread that completes a response. */
+    private boolean tryAddExcessBytes(long byteCount, boolean isSheddable) {
+        if (byteCount == 0) {
+            return true;
+        }
+        if (!isSheddable) {
+            unreadResponses.addBytes(byteCount);
+        } else if (!unreadResponses.tryAddBytes(byteCount, excessBytes.get())) {
+            return false;
+        }
+        excessBytes.addAndGet(byteCount);
+        return true;
     }
 
     private static Response limitBlockSize(Response response, int maxBlockSize) {
@@ -240,8 +278,13 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     }
 
     private static int estimateResponseSize(Request request) {
+        // Thousands of these can wait at once, and must not stop the stream. Their responses are charged when they
+        // exist.
+        if (request.hasWatch() || request.hasInternal()) {
+            return SMALL_RESPONSE_BYTES;
+        }
         if (request.hasReadBlock() || request.hasReadRows() || request.hasEncodeRows()) {
-            return Limits.MAX_BLOCK_METADATA_BYTES + (request.hasInternal() ? 0 : getMaxBlockSize(request));
+            return Limits.MAX_BLOCK_METADATA_BYTES + getMaxBlockSize(request);
         }
         return switch (Requests.getKind(request)) {
             case MUTATION, LEADER_READ -> SMALL_RESPONSE_BYTES;
@@ -300,10 +343,12 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
                         : currentBatch.getSize() + (isTimedOut ? GrpcSettings.FLOW_CONTROL_WINDOW_BYTES : 0));
         for (int count = replies.size(); count > 0; count--) {
             Reply reply = replies.remove();
-            byteCount += reply.readBytes() == 0 ? reply.response().getSerializedSize() : 0;
+            byteCount += reply.readBytes() + reply.excessBytes() == 0
+                    ? reply.response().getSerializedSize()
+                    : 0;
             if (discardsReads && reply.readBytes() > 0) {
                 releaseReadBytes(reply);
-                reply = new Reply(reply.callId(), UnreadResponses.SHED_RESPONSE, reply.reservedBytes(), 0);
+                reply = new Reply(reply.callId(), UnreadResponses.SHED_RESPONSE, reply.reservedBytes(), 0, 0);
             }
             replies.add(reply);
         }
@@ -315,7 +360,10 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
 
     private void releaseReadBytes(Reply reply) {
         readBytes -= reply.readBytes();
-        unreadResponses.addBytes(-reply.readBytes());
+        unreadResponses.addBytes(-reply.readBytes() - reply.excessBytes());
+        if (reply.excessBytes() > 0) {
+            excessBytes.addAndGet(-reply.excessBytes());
+        }
     }
 
     private ResponseBatch takeBatch() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -17,7 +18,10 @@ final class UnaryCall extends ServerCall.Listener<ReceivedMessage> {
     private final ServerCall<ReceivedMessage, Response> call;
     private final ServerCallContext context;
     private @Nullable Future<?> stallTimer;
-    private int reservedBytes;
+
+    /** Set on the thread that completes the response, before the event loop gets that. */
+    private long reservedBytes;
+
     private boolean hasRequest;
     private boolean isClosed;
 
@@ -28,8 +32,14 @@ final class UnaryCall extends ServerCall.Listener<ReceivedMessage> {
 
     @Override
     public void onMessage(ReceivedMessage message) {
-        hasRequest = true;
-        message.deliverBytes(context, this::executeRequest);
+        // gRPC would buffer further messages, and an error status would hide the outcome of the first.
+        if (hasRequest) {
+            message.discardBytes();
+        } else {
+            hasRequest = true;
+            message.deliverBytes(context, this::executeRequest);
+        }
+        call.request(1);
     }
 
     @Override
@@ -67,7 +77,8 @@ final class UnaryCall extends ServerCall.Listener<ReceivedMessage> {
                 context.handleLargeRequest(bytes).thenAcceptAsync(this::sendResponse, eventLoop);
             } else {
                 context.handleRequest(request)
-                        .thenAcceptAsync(response -> sendResponse(reserveOrShed(request, response)), eventLoop);
+                        .thenApply(response -> reserveOrShed(request, response))
+                        .thenAcceptAsync(this::sendResponse, eventLoop);
             }
         } catch (IOException e) {
             sendResponse(context.rejectRequest(Request.getDefaultInstance(), e));
@@ -76,20 +87,27 @@ final class UnaryCall extends ServerCall.Listener<ReceivedMessage> {
 
     private Response reserveOrShed(Request request, Response response) {
         // The response to a mutation must never be replaced with a claim that it was not admitted.
-        if (isClosed || Requests.getKind(request) != Requests.Kind.READ) {
+        long heapBytes = RequestMemory.estimateResponseBytes(response);
+        boolean isRead = Requests.getKind(request) == Requests.Kind.READ
+                || (request.hasGetClusterStatus() && heapBytes > RequestMemory.SMALL_RESPONSE_BYTES);
+        if (!isRead) {
             return response;
         }
-        if (!context.unreadResponses().tryAddBytes(response.getSerializedSize(), 0)) {
+        if (!context.unreadResponses().tryAddBytes(heapBytes, 0)) {
             return context.shedRead(request);
         }
-        reservedBytes = response.getSerializedSize();
-        stallTimer =
-                context.unreadResponses().startStallTimer(context.connection().eventLoop(), context::closeConnection);
+        reservedBytes = heapBytes;
         return response;
     }
 
     private void sendResponse(Response response) {
-        if (!isClosed) {
+        if (isClosed) {
+            context.unreadResponses().addBytes(-reservedBytes);
+        } else {
+            if (reservedBytes > 0) {
+                stallTimer = context.unreadResponses()
+                        .startStallTimer(context.connection().eventLoop(), context::closeConnection);
+            }
             call.sendHeaders(new Metadata());
             call.sendMessage(response);
             closeCall(Status.OK);

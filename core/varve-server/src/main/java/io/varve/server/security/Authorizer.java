@@ -2,6 +2,7 @@ package io.varve.server.security;
 
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
+import io.varve.protocol.Requests;
 import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.DatabasePage;
 import io.varve.protocol.v1.DatabaseScope;
@@ -66,6 +67,23 @@ public final class Authorizer {
                                 required,
                                 request.getDatabase(),
                                 request.getOperationCase().name().toLowerCase(Locale.ROOT)));
+    }
+
+    /**
+     * Returns who is charged for the memory and the turns of {@code request}: its database if {@code grant} allows the
+     * request on that database, and otherwise the token. It reads no field of the operation.
+     */
+    public static String getOwner(Grant grant, Request request) {
+        return Requests.getKind(request) == Requests.Kind.NODE
+                        || request.hasListDatabases()
+                        || findDenial(grant, request) != null
+                ? getOwner(grant)
+                : request.getDatabase();
+    }
+
+    /** Returns the owner of work that no database is charged for. No database name has a control character. */
+    public static String getOwner(Grant grant) {
+        return "\ntoken\n" + grant.name();
     }
 
     private static boolean isOperator(Grant grant) {

@@ -7,6 +7,7 @@ import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -27,29 +28,32 @@ class NetworkThreadMonitorTest {
     @Test
     void shedsOnlyTheBusyDatabaseWhileIterationsAreSlow() {
         runIterations(5, 300);
-        IntStream.range(0, 100).forEach(index -> monitor.findShedResponse(COMMIT));
-        assertThat(monitor.findShedResponse(
-                        COMMIT.toBuilder().setDatabase("neighbor").build()))
+        IntStream.range(0, 100).forEach(index -> findShedResponse(COMMIT));
+        assertThat(findShedResponse(COMMIT.toBuilder().setDatabase("neighbor").build()))
                 .isNull();
-        assertThat(monitor.findShedResponse(COMMIT).getFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
-        assertThat(monitor.findShedResponse(PROBE)).isNull();
+        assertThat(findShedResponse(COMMIT).getFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
+        assertThat(findShedResponse(PROBE)).isNull();
 
         runIterations(1, 1);
-        assertThat(monitor.findShedResponse(COMMIT)).isNull();
+        assertThat(findShedResponse(COMMIT)).isNull();
     }
 
     @Test
     void shedsNothingAfterOnePause() {
         runIterations(1, 5000);
 
-        assertThat(monitor.findShedResponse(COMMIT)).isNull();
+        assertThat(findShedResponse(COMMIT)).isNull();
     }
 
     private void runIterations(int iterationCount, long durationMillis) {
         for (int index = 0; index < iterationCount; index++) {
-            monitor.findShedResponse(COMMIT);
+            findShedResponse(COMMIT);
             nowMillis += durationMillis;
             tasks.remove().run();
         }
+    }
+
+    private Response findShedResponse(Request request) {
+        return monitor.findShedResponse(request, Request::getDatabase);
     }
 }

@@ -57,6 +57,20 @@ class AuthorizerTest {
                 .isEqualTo(failure);
     }
 
+    @Test
+    void onlyAnAllowedRequestIsChargedToItsDatabase() {
+        Grant grant = new Grant("tenant", Permission.READ, List.of("acme"), List.of());
+        Request.Builder request = Request.newBuilder().setDatabase("acme");
+        request.getGetSnapshotBuilder();
+        assertThat(Authorizer.getOwner(grant, request.build())).isEqualTo("acme");
+        assertThat(Authorizer.getOwner(grant, request.setDatabase("victim").build()))
+                .isEqualTo(Authorizer.getOwner(grant));
+        request.getListDatabasesBuilder();
+        assertThat(Authorizer.getOwner(grant, request.build())).isEqualTo(Authorizer.getOwner(grant));
+        request.setDatabase("acme").getCommitBuilder();
+        assertThat(Authorizer.getOwner(grant, request.build())).isEqualTo(Authorizer.getOwner(grant));
+    }
+
     private static String fetchStoreUri(Grant grant) {
         Response status = Response.newBuilder()
                 .setCluster(ClusterDescriptor.newBuilder().setStoreUri("s3://bucket"))
