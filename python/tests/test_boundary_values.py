@@ -122,3 +122,17 @@ def test_wide_nulls_take_bounded_memory(cluster: LocalCluster, database: varve.D
 def test_polars_reads_empty_list_of_lists(database: varve.Database) -> None:
     database.get_table("events").append({"x": pa.array([[]], pa.list_(pa.list_(pa.int64())))})
     assert database.get_snapshot().read_table("events").to_polars().to_dicts() == [{"x": []}]
+
+
+def test_dictionary_of_series_keeps_its_index(database: varve.Database) -> None:
+    totals = pd.Series([1, 2], pd.Index(["Lima", "Oslo"], name="city"))
+    with pytest.raises(ValueError, match="'count' has another index"):
+        database.get_table("events").append({"total": totals, "count": totals[::-1]})
+    database.get_table("events").append({"total": totals})
+    assert database.sql("FROM events").to_arrow().to_pydict() == {"city": ["Lima", "Oslo"], "total": [1, 2]}
+
+
+def test_refuses_time_that_sql_reads_as_infinity(database: varve.Database) -> None:
+    for value in (pd.Timestamp.min, pd.Timestamp.max):
+        with pytest.raises(varve.InvalidRequestError, match="column 'x' has the first or the last time"):
+            database.get_table("events").append(pd.DataFrame({"x": [value]}))

@@ -26,7 +26,7 @@ def convert_to_arrow(frame: Frame) -> pa.Table | pa.RecordBatch:
     elif _is_instance(frame, "polars", "DataFrame"):
         columns = [(column.name, column) for column in frame.get_columns()]
     elif isinstance(frame, Mapping):
-        columns = list(frame.items())
+        columns = _list_series_index_columns(frame) + list(frame.items())
     else:
         return pa.table(frame)
     return pa.table(
@@ -61,6 +61,21 @@ def _list_index_columns(frame: "pandas.DataFrame") -> list[tuple[Any, Any]]:
         elif not _has_same_values(level, frame[name]):
             raise ValueError(f"The frame's index and its column '{name}' have one name and different values")
     return columns
+
+
+def _list_series_index_columns(frame: Mapping[Any, Any]) -> list[tuple[Any, Any]]:
+    """Columns pair by position, so all pandas series among them must have one index."""
+    series = {name: values for name, values in frame.items() if _is_instance(values, "pandas", "Series")}
+    if not series:
+        return []
+    index = next(iter(series.values())).index
+    for name, values in series.items():
+        if not values.index.equals(index):
+            raise ValueError(f"Column '{name}' has another index than the first series; pass a pandas.DataFrame")
+    if any(_is_instance(values, "pandas", "Index") and values.equals(index) for values in frame.values()):
+        return []
+    levels = _list_index_columns(sys.modules["pandas"].DataFrame(index=index))
+    return [(name, level) for name, level in levels if name not in frame]
 
 
 def _has_same_values(level: Frame, column: Frame) -> bool:

@@ -5,6 +5,7 @@ import io.varve.client.Database;
 import io.varve.client.Job;
 import io.varve.client.Savepoint;
 import io.varve.client.Transaction;
+import io.varve.protocol.BlockCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -76,13 +77,14 @@ final class PendingBlocks implements AutoCloseable {
         copies.subList(firstIndex, copies.size()).clear();
     }
 
-    CommitBuilder newCommit() {
+    /** Nodes accept a sectioned frame only if the commit {@code namesSchemas}. */
+    CommitBuilder newCommit(boolean namesSchemas) {
         CommitBuilder commit = transaction == null ? database.newCommit() : transaction.newCommit();
         unstagedBlocks.forEach(entry -> commit.addBlock(
                 entry.table(),
                 entry.block().content,
                 entry.block().metadata,
-                entry.block().getCompressor()));
+                namesSchemas ? entry.block().getCompressor() : BlockCodec::compressContent));
         return commit;
     }
 

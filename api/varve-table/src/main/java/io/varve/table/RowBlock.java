@@ -77,7 +77,8 @@ public final class RowBlock {
 
     @SuppressWarnings("ByteBufferBackingArray") // The content starts its array.
     private VectorSchemaRoot decodeRows(List<Column> columns, BufferAllocator allocator, Predicate<Column> mayOmit) {
-        for (Column column : columns) {
+        for (Column requested : columns) {
+            Column column = schema.resolveName(requested);
             checkArgument(
                     scannedNames.contains(column.name())
                             || schema.getStoredColumns(column.name()).isEmpty(),
@@ -134,7 +135,7 @@ public final class RowBlock {
     }
 
     static Optional<Column> findStoredColumn(StoredSchema schema, ArrowBlock block, Column column) {
-        return schema.getStoredColumns(column.name()).stream()
+        return schema.getStoredColumns(schema.resolveName(column).name()).stream()
                 .filter(stored -> block.getColumns().containsKey(stored.name()))
                 .findFirst();
     }

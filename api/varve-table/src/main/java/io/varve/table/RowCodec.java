@@ -162,8 +162,23 @@ public final class RowCodec {
         try {
             checkLayout(array.field());
             ArrayValidator.checkBuffers(array);
+            if (!array.field().getMetadata().containsKey(ArrowTypes.TYPE_KEY)) {
+                checkFiniteTimes(array);
+            }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("column '" + array.field().getName() + "' has " + e.getMessage(), e);
+        }
+    }
+
+    /** The bits of DuckDB's infinities are finite times to other programs, such as pandas.Timestamp.max. */
+    private static void checkFiniteTimes(ArrowArray array) {
+        array.children().forEach(RowCodec::checkFiniteTimes);
+        if (array.getType() instanceof ArrowType.Timestamp && ArrowTypes.getUnitNanos(array.getType()) == 1) {
+            for (int index = 0; index < array.length(); index++) {
+                checkArgument(
+                        Math.abs(array.getValues().getLong(8 * index)) != Long.MAX_VALUE || array.isNull(index),
+                        "the first or the last time of the nanosecond range, which SQL would read as an infinity");
+            }
         }
     }
 

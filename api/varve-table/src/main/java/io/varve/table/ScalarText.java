@@ -53,11 +53,7 @@ final class ScalarText {
             case BLOB -> parseBlob(text);
             case UUID ->
                 HexFormat.of().parseHex(matchText(UUID_TEXT, text).group().replace("-", ""));
-            case TIME -> {
-                BigDecimal seconds = getClockSeconds(matchText(TIME, text));
-                checkArgument(seconds.compareTo(BigDecimal.valueOf(86_400)) <= 0);
-                yield encodeSeconds(seconds, type);
-            }
+            case TIME -> encodeSeconds(getSecondOfDay(matchText(TIME, text)), type);
             case DATE, TIMESTAMP -> parseDateTime(text, type);
             case INTERVAL -> parseInterval(text);
             default -> {
@@ -107,7 +103,10 @@ final class ScalarText {
                 BigDecimal written = parseNumber(text).stripTrailingZeros();
                 double value = roundToType(text, type);
                 BigDecimal error = new BigDecimal(value).subtract(written).abs();
-                checkArgument(error.compareTo(written.ulp()) < 0);
+                // At a power of two, the nearest text of this length may belong to the previous value.
+                BigDecimal nearest = new BigDecimal(value).setScale(written.scale(), RoundingMode.HALF_EVEN);
+                checkArgument(error.add(error).compareTo(written.ulp()) <= 0
+                        || roundToType(nearest.toString(), type) != value);
                 // The last zeros of an integer are significant, unless they pad the shortest text of the value.
                 checkArgument(error.signum() == 0
                         || !INTEGER_CHARACTER.matchesAllOf(text)
@@ -157,7 +156,7 @@ final class ScalarText {
         checkArgument(hasTimeZone == (offset != null));
         long seconds = 86_400 * date.toEpochDay()
                 - (offset == null ? 0 : ZoneOffset.of(offset).getTotalSeconds());
-        return encodeSeconds(getClockSeconds(parts).add(BigDecimal.valueOf(seconds)), type);
+        return encodeSeconds(getSecondOfDay(parts).add(BigDecimal.valueOf(seconds)), type);
     }
 
     private static byte[] parseInterval(String text) {
@@ -167,6 +166,12 @@ final class ScalarText {
                 Math.toIntExact(12L * getNumber(parts, "years") + getNumber(parts, "months")),
                 getNumber(parts, "days"),
                 parts.group("sign") == null ? seconds : seconds.negate());
+    }
+
+    private static BigDecimal getSecondOfDay(Matcher parts) {
+        BigDecimal seconds = getClockSeconds(parts);
+        checkArgument(seconds.compareTo(BigDecimal.valueOf(86_400)) <= 0);
+        return seconds;
     }
 
     private static BigDecimal getClockSeconds(Matcher parts) {

@@ -133,6 +133,13 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
         return Bytes.concat(prefix.toByteArray(), new Schema(fields, metadata).serializeAsMessage());
     }
 
+    /** Returns {@code column} with the case that its name has in the table. */
+    Column resolveName(Column column) {
+        return storedColumns.containsKey(column.name())
+                ? column
+                : new Column(schema.findColumn(column.name()).orElse(column).name(), column.type());
+    }
+
     /** Returns no columns if the table lacks {@code name}. */
     List<Column> getStoredColumns(String name) {
         return storedColumns.getOrDefault(name, List.of());

@@ -268,7 +268,7 @@ public final class TableTransaction implements AutoCloseable {
     }
 
     private CommitBuilder buildCommit(WriteOptions options, boolean createsTables) {
-        CommitBuilder commit = options.applyTo(blocks.newCommit());
+        CommitBuilder commit = options.applyTo(blocks.newCommit(/* namesSchemas= */ !isCommitted));
         List<String> createdTables = new ArrayList<>();
         for (TableEdit edit : edits.values()) {
             List<Long> removedBlockIds = rewriter.getRemovedBlockIds(edit);

@@ -65,6 +65,18 @@ final class TextFormats {
         };
     }
 
+    /** Returns one spelling for all valid texts of a value of a {@link ColumnType.Kind#FORMATTED_TEXT} type. */
+    static String normalizeText(String text, ColumnType type) {
+        return switch (type.toSql()) {
+            case "BIT" -> text;
+            case "BIGNUM" -> text.replaceFirst("^(-?)0+(?=\\d)", "$1").replaceFirst("^-0$", "0");
+            default ->
+                text.replaceFirst("([.]\\d*[1-9])0*|[.]0+", "$1")
+                        .replaceFirst("(:00)+$", "")
+                        .replaceFirst("-00$", "+00");
+        };
+    }
+
     private static Pattern getPattern(ColumnType type) {
         return switch (type.toSql()) {
             case "BIT" -> BIT;

@@ -1,12 +1,14 @@
 package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.varve.protocol.v1.ColumnBounds;
@@ -24,7 +26,6 @@ import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of an upsert's rows, which select the existing rows to replace. */
@@ -184,18 +185,26 @@ final class UpsertKeys {
     }
 
     /** Has null for a row with a null in its key. A separate loop of lookups then overlaps their cache misses. */
-    private static List<@Nullable HashValue128> hashKeys(Hasher128 hasher, List<ArrowArray> arrays) {
-        // As in SQL, the two zeros of a float are equal, and so are all NaNs.
-        List<IntFunction<byte[]>> readers = arrays.stream()
-                .<IntFunction<byte[]>>map(array -> array.getType() instanceof ArrowType.FloatingPoint
-                        ? requireNonNull(SortKeys.createKeyEncoder(array))
-                        : array::getBytes)
+    private List<@Nullable HashValue128> hashKeys(Hasher128 hasher, List<ArrowArray> arrays) {
+        List<IntFunction<byte[]>> readers = Streams.zip(
+                        arrays.stream(), keySchema.columns().stream(), UpsertKeys::createKeyReader)
                 .toList();
         List<@Nullable HashValue128> result = new ArrayList<>(arrays.get(0).length());
         for (int row = 0; row < arrays.get(0).length(); row++) {
             result.add(hashKey(hasher, arrays, readers, row));
         }
         return result;
+    }
+
+    /** Returns a function that gives equal values equal bytes. As in SQL, a float's two zeros are equal, and so are all NaNs. */
+    private static IntFunction<byte[]> createKeyReader(ArrowArray array, Column column) {
+        return switch (column.type().getKind()) {
+            case FLOATING_POINT -> requireNonNull(SortKeys.createKeyEncoder(array));
+            case FORMATTED_TEXT ->
+                row -> TextFormats.normalizeText(new String(array.getBytes(row), UTF_8), column.type())
+                        .getBytes(UTF_8);
+            default -> array::getBytes;
+        };
     }
 
     private static @Nullable HashValue128 hashKey(

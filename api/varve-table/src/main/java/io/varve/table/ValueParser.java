@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.ListVector;
@@ -40,10 +41,15 @@ final class ValueParser {
     /** Each element of a value leaves about 200 bytes of garbage. */
     private static final int MAX_SHARED_TEXT_BYTES = 4 << 20;
 
+    private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.)");
+    private static final Pattern PLAIN_WORD = Pattern.compile("(?i)(?!null$)\\w([\\w ]*\\w)?");
+
     private final String text;
     private int position;
     private long attemptCount;
     private boolean isJsonText;
+    private boolean hasQuotedWord;
+    private boolean hasUnquotedNone;
 
     private ValueParser(String text, boolean isJsonText) {
         this.text = text;
@@ -95,12 +101,23 @@ final class ValueParser {
             case LIST, ARRAY, MAP -> readElements(type, target, index);
             case STRUCT -> readFields(type, target, index);
             case UNION -> readUnion(type, delimiters, target, index);
-            default ->
-                writeScalar(
-                        target,
-                        index,
-                        ScalarText.parseValue(readScalar(delimiters, type.getKind() == Kind.JSON), type));
+            default -> {
+                boolean isQuoted = text.startsWith("'", position) || text.startsWith("\"", position);
+                String scalar = readScalar(delimiters, type.getKind() == Kind.JSON);
+                if (type.getKind() == Kind.VARCHAR) {
+                    checkQuoting(scalar, isQuoted);
+                }
+                writeScalar(target, index, ScalarText.parseValue(scalar, type));
+            }
         }
+    }
+
+    /** SQL text quotes no plain word. Python's text does, and its unquoted None or nan is no string. */
+    private void checkQuoting(String scalar, boolean isQuoted) {
+        hasQuotedWord = hasQuotedWord
+                || (isQuoted && !isJsonText && PLAIN_WORD.matcher(scalar).matches());
+        hasUnquotedNone |= !isQuoted && (scalar.equals("None") || scalar.equals("nan"));
+        checkArgument(!hasQuotedWord || !hasUnquotedNone);
     }
 
     private void readElements(ColumnType type, @Nullable FieldVector target, int index) {
@@ -236,7 +253,11 @@ final class ValueParser {
         if (text.startsWith("'", start)) {
             skipQuoted();
             reserveCopy(start);
-            return text.substring(start + 1, position - 1).replaceAll("(?s)\\\\(.)", "$1");
+            return ESCAPE.matcher(text.substring(start + 1, position - 1)).replaceAll(escape -> {
+                // SQL text escapes only these. Other languages give \n or \x a meaning that would be lost.
+                checkArgument("'\"\\".contains(escape.group(1)));
+                return "$1";
+            });
         }
         if (text.startsWith("\"", start) && !isJson) {
             isJsonText = true;

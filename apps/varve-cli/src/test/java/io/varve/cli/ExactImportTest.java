@@ -1,15 +1,22 @@
 package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.varve.client.VarveClient;
+import io.varve.sql.file.ImportOptions;
+import io.varve.sql.internal.importer.Importer;
 import io.varve.sql.internal.query.SqlSession;
+import io.varve.table.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +227,105 @@ class ExactImportTest extends TableCommandTestBase {
         importBytes("a.parquet", readResource("int96_seconds.parquet"), "--type=x=" + type)
                 .assertExitCode(0);
         assertThat(queryRows("FROM t")).isEqualTo("[['2027-01-15 08:00:00'],[null]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        VARCHAR[]   | ['a\\nb']
+        VARCHAR[]   | ['a', None]
+        FLOAT[]     | [131072.01]
+        DOUBLE[]    | [90071992547409.93]
+        TIMESTAMP[] | ['2027-01-01 41:00:00']
+        """)
+    void refusesNestedTextThatWouldChange(String type, String text) throws IOException {
+        assertRefused(importText("t", "a.csv", "x\n\"" + text + "\"", "--type=x=" + type), "line 2: column 'x'");
+    }
+
+    @Test
+    void restoresEveryPowerOfTwoFromCsvExport() {
+        runJson(
+                        "import",
+                        database,
+                        "t",
+                        writeParquet(
+                                "SELECT pow(2, range) AS x, [{'a': -x}] AS y, [TRY_CAST(x AS FLOAT)] AS z FROM range(-1074, 1024)",
+                                ""))
+                .assertExitCode(0);
+        Path file = directory.resolve("export.csv");
+        runJson("export", database, "t", "--file", file).assertExitCode(0);
+        runJson("import", database, "t", file).assertExitCode(0);
+        assertThat(queryRows("SELECT x FROM t GROUP BY x, y, z HAVING count(*) <> 2"))
+                .isEqualTo("[]");
+    }
+
+    @Test
+    void refusesCsvExportOfJsonNullBesideUnion() {
+        Path file = directory.resolve("a.arrow");
+        runJson("sql", database, "SELECT {'u': union_value(n := 1), 'j': 'null'::JSON} AS x", "--file", file)
+                .assertExitCode(0);
+        runJson("import", database, "t", file).assertExitCode(0);
+        assertThat(runJson("export", database, "t", "--file", directory.resolve("a.csv"))
+                        .parseJson(1)
+                        .get("message")
+                        .asText())
+                .contains("column 'x' has the JSON value null");
+    }
+
+    @Test
+    void appliesDateFormatToAllTextAndOnlyToText() throws IOException {
+        assertRefused(
+                importText("t", "a.csv", "x\n2027-01-08\n2027-01-25", "--type=x=DATE", "--date-format=%Y-%d-%m"),
+                "line 3: column 'x'");
+        runJson(
+                        "import",
+                        database,
+                        "t",
+                        writeParquet("SELECT DATE '2027-01-08' AS x", ""),
+                        "--type=x=TIMESTAMP",
+                        "--date-format=%Y-%d-%m")
+                .assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo("[['2027-01-08 00:00:00']]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'infinity'::TIMESTAMP_NS", "['-infinity'::TIMESTAMPTZ_NS]"})
+    void refusesEndsOfNanosecondRangeFromOtherPrograms(String value) {
+        assertRefused(importValue(value, "VARCHAR"), "column 'x' has the first or the last time");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"period.parquet", "period.arrow"})
+    void refusesOrdinalsOfPeriods(String name) throws IOException {
+        assertRefused(importBytes(name, readResource(name)), "column 'x' has the Arrow extension type pandas.period");
+    }
+
+    /** The stream has five BIGINT values, of which one is null. Each case changes the first such number of its batch. */
+    @ParameterizedTest
+    @CsvSource({"5, 1", "5, 7", "40, 8", "1, 0"})
+    void refusesArrowBatchWithWrongLength(long original, byte changed) throws IOException {
+        byte[] content = readResource("five_values.arrows");
+        int batchOffset = 8 + Byte.toUnsignedInt(content[4]);
+        content[
+                batchOffset
+                        + Bytes.indexOf(
+                                Arrays.copyOfRange(content, batchOffset, content.length),
+                                Longs.toByteArray(Long.reverseBytes(original)))] = changed;
+        assertRefused(importBytes("a.arrows", content), "invalid Arrow data: column 'x' has");
+    }
+
+    @Test
+    void refusesFileThatIsReplacedDuringImport() throws IOException {
+        Path file = writeParquet("SELECT 1 AS x", "");
+        try (SqlSession session = SqlSession.openAsync().join();
+                VarveClient client = connectClient()) {
+            Importer importer = new Importer(session, List.of(file.toString()), new ImportOptions());
+            Files.move(file, directory.resolve("previous"));
+            writeParquet("SELECT 2 AS x", "");
+            Table table = new Table(client.getDatabase(database), "t");
+            assertThatThrownBy(() -> importer.appendFiles(
+                            Optional.empty(), schema -> table.newAppender(schema, null), bytes -> {}))
+                    .hasMessageContaining("the file changed during the import");
+        }
     }
 
     private static byte[] readResource(String name) throws IOException {

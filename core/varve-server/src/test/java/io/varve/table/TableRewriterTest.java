@@ -16,8 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.util.Text;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableRewriterTest extends TransactionTestBase {
@@ -183,5 +189,34 @@ class TableRewriterTest extends TransactionTestBase {
     private void expireLatestVersion() {
         database.newCommit().addBlock("raw", new byte[] {1}).commit();
         database.expireVersions(ExpiryRule.keepVersions(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TIME WITH TIME ZONE, 12:00:00.50+01:00, 12:00:00.5+01",
+        "TIME WITH TIME ZONE, 12:00:00.0-00, 12:00:00+00",
+        "BIGNUM, -007, -7"
+    })
+    void upsertReplacesKeyInAnotherSpelling(String type, String firstText, String secondText) {
+        TableSchema schema = TableSchema.of(new Column("id", new ColumnType(type)));
+        for (String text : List.of(firstText, secondText)) {
+            try (BufferAllocator allocator = new RootAllocator();
+                    VectorSchemaRoot rows = VectorSchemaRoot.create(schema.toArrowSchema(), allocator);
+                    TableAppender upserter = new Table(database, "t").newUpserter(schema, KEY, null)) {
+                ((VarCharVector) rows.getVector(0)).setSafe(0, new Text(text));
+                rows.setRowCount(1);
+                upserter.appendRows(rows);
+                upserter.commit(WriteOptions.DEFAULT);
+            }
+        }
+        assertThat(TableSnapshot.open(database.getSnapshot(), "t").computeSize().rowCount())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void readsColumnWhoseNameHasAnotherCase() {
+        appendRows(database, listRows(0, 1, 7));
+        new Table(database, "t").renameColumn("value", "Value", WriteOptions.DEFAULT);
+        assertThat(readRows()).containsExactly(new Row(0, 7));
     }
 }

@@ -1,9 +1,6 @@
 package io.varve.sql.internal.importer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.AbstractIterator;
-import com.google.common.io.LittleEndianDataInputStream;
 import io.varve.sql.internal.query.RowSource;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.ValueSql;
@@ -13,36 +10,21 @@ import io.varve.table.InexactValueException;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import org.apache.arrow.compression.CommonsCompressionFactory;
-import org.apache.arrow.flatbuf.Endianness;
-import org.apache.arrow.flatbuf.Footer;
-import org.apache.arrow.flatbuf.Schema;
-import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowFileReader;
 import org.apache.arrow.vector.ipc.ArrowReader;
-import org.apache.arrow.vector.ipc.ArrowStreamReader;
-import org.apache.arrow.vector.ipc.ReadChannel;
-import org.apache.arrow.vector.ipc.message.MessageChannelReader;
-import org.apache.arrow.vector.ipc.message.MessageResult;
-import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
 /** An Arrow IPC file or stream. {@link ArrowRows} converts it, because DuckDB misreads nested dictionaries and rounds durations. */
 final class ArrowFile implements SourceFile {
-    private static final byte[] FILE_PREFIX = "ARROW1".getBytes(UTF_8);
 
     private final SqlSession session;
     private final Path path;
@@ -55,12 +37,10 @@ final class ArrowFile implements SourceFile {
         this.session = session;
         this.path = path;
         try (SeekableByteChannel channel = Files.newByteChannel(path);
-                ArrowReader reader = openReader(channel)) {
+                ArrowReader reader = ArrowReaders.openReader(channel, session.getAllocator())) {
             fields = reader.getVectorSchemaRoot().getSchema().getFields();
             schema = ArrowRows.inferSchema(reader.getVectorSchemaRoot().getSchema(), reader);
-            if (readSchemaMessage(channel, reader).endianness() != Endianness.Little) {
-                throw new TableException("the Arrow data is big-endian; expected little-endian");
-            }
+            ArrowReaders.checkByteOrder(channel, reader);
         }
         columns = schema.columns().stream()
                 .map(column -> SourceColumn.ofTyped(column.name(), ValueSql.ofColumn(column)))
@@ -79,25 +59,33 @@ final class ArrowFile implements SourceFile {
     }
 
     @Override
-    public String openRelation() {
-        return relation;
+    public void checkValues() {
+        fields.forEach(field -> checkExtensionTypes(field.getName(), field));
     }
 
-    private ArrowReader openReader(SeekableByteChannel channel) throws IOException {
-        try (InputStream input = Files.newInputStream(path)) {
-            return Arrays.equals(input.readNBytes(FILE_PREFIX.length), FILE_PREFIX)
-                    ? new ArrowFileReader(channel, session.getAllocator(), CommonsCompressionFactory.INSTANCE)
-                    : new ArrowStreamReader(
-                            new StreamMessageReader(channel, session.getAllocator()),
-                            session.getAllocator(),
-                            CommonsCompressionFactory.INSTANCE);
+    /** Refuses a type whose values are stored as codes, such as the ordinals of a pandas period. */
+    static void checkExtensionTypes(String columnName, Field field) {
+        String extension = field.getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
+        if (extension != null
+                && (extension.startsWith("pandas.")
+                        || field.getType() instanceof ArrowType.Int
+                        || (extension.equals("arrow.opaque") && !(field.getType() instanceof ArrowType.Utf8)))) {
+            throw new TableException(
+                    "column '%s' has the Arrow extension type %s, which no column type holds; convert it before writing the file"
+                            .formatted(columnName, extension));
         }
+        field.getChildren().forEach(child -> checkExtensionTypes(columnName, child));
+    }
+
+    @Override
+    public String openRelation() {
+        return relation;
     }
 
     private Iterator<RowSource.Batch> scanColumns(List<Column> selected) {
         ArrowReader reader;
         try {
-            reader = openReader(Files.newByteChannel(path));
+            reader = ArrowReaders.openReader(Files.newByteChannel(path), session.getAllocator());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -121,45 +109,6 @@ final class ArrowFile implements SourceFile {
                 }
             }
         };
-    }
-
-    /** Arrow's reader ignores what follows an end-of-stream marker, and takes the end of the input for such a marker. */
-    private static final class StreamMessageReader extends MessageChannelReader {
-        private final SeekableByteChannel channel;
-
-        StreamMessageReader(SeekableByteChannel channel, BufferAllocator allocator) {
-            super(new ReadChannel(channel), allocator);
-            this.channel = channel;
-        }
-
-        @Override
-        public @Nullable MessageResult readNext() throws IOException {
-            if (channel.position() > 0 && channel.size() - channel.position() < Integer.BYTES) {
-                throw new IOException("the stream is truncated at byte " + channel.size()
-                        + "; expected an end-of-stream marker, which a writer adds when it is closed");
-            }
-            MessageResult message = super.readNext();
-            if (message == null && channel.position() < channel.size()) {
-                throw new IOException("the stream ends at byte %s of %s; expected one stream in each file"
-                        .formatted(channel.position(), channel.size()));
-            }
-            return message;
-        }
-    }
-
-    /** Arrow's reader omits the byte order from the schema that it returns. */
-    private static Schema readSchemaMessage(SeekableByteChannel channel, ArrowReader reader) throws IOException {
-        if (reader instanceof ArrowStreamReader) {
-            return (Schema) MessageSerializer.readMessage(new ReadChannel(channel.position(0)))
-                    .getMessage()
-                    .header(new Schema());
-        }
-        long footerEnd = channel.size() - FILE_PREFIX.length - Integer.BYTES;
-        int footerBytes =
-                new LittleEndianDataInputStream(Channels.newInputStream(channel.position(footerEnd))).readInt();
-        byte[] footer = Channels.newInputStream(channel.position(footerEnd - footerBytes))
-                .readNBytes(footerBytes);
-        return Footer.getRootAsFooter(ByteBuffer.wrap(footer)).schema();
     }
 
     private VectorSchemaRoot convertBatch(ArrowReader reader, List<Column> selected) throws IOException {

@@ -191,6 +191,7 @@ public final class Importer {
                         isGuess,
                         appender,
                         fraction -> progress.accept(startBytes + (long) (fraction * file.sizeBytes())));
+                file.checkUnchanged();
                 completedBytes += file.sizeBytes();
             }
             progress.accept(completedBytes);
@@ -234,6 +235,9 @@ public final class Importer {
                     source = file.source().readAsNumbers(source);
                 }
                 String value = formatValue(source, target, values.size());
+                if (source != null && !file.source().hasExportedType(source)) {
+                    value = ValueConverter.refuseInfiniteTimes(source, value);
+                }
                 if (source != null && !isDeclared.test(target.name()) && isGuess) {
                     value = "if(%s, error('varve_inexact_value:' || '%s:'), %s)"
                             .formatted(

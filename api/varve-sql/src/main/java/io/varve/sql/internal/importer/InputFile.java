@@ -27,6 +27,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -36,11 +38,30 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
 
-/** A file of an import, by the name that the user gave. */
-record InputFile(String name, long sizeBytes, String contentDigest, SourceFile source) {
+/**
+ * A file of an import, by the name that the user gave.
+ *
+ * @param readState the state in which {@code source} opened the file, unless it reads a copy
+ */
+record InputFile(String name, long sizeBytes, String contentDigest, SourceFile source, Optional<FileState> readState) {
     private static final long HASHED_CHUNK_BYTES = 32 << 20;
     private static final Set<Integer> UTF_16_BYTE_ORDER_MARKS = Set.of(0xFEFF, 0xFFFE);
+
+    /** Each step of an import opens the path again, and so may get another file. */
+    record FileState(Path path, @Nullable Object fileKey, long size, FileTime modifiedTime) {
+        static FileState readState(Path path) throws IOException {
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            return new FileState(path, attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+        }
+
+        void checkUnchanged() throws IOException {
+            if (!equals(readState(path))) {
+                throw new IOException("the file changed during the import");
+            }
+        }
+    }
 
     static InputFile open(SqlSession session, String name, ImportOptions options) throws IOException {
         FileFormat format = Optional.ofNullable(options.getFormat())
@@ -61,7 +82,7 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
             if (!format.isBinary() && UTF_16_BYTE_ORDER_MARKS.contains(prefix)) {
                 path = prepareFile(session, path.toString(), UTF_16);
             }
-            // First, so that the digest of a growing file never covers rows that are not imported.
+            FileState state = FileState.readState(path);
             String contentDigest = format + ":" + hashFile(path);
             SourceFile source = switch (format) {
                 case CSV -> new CsvFile(session, path, options);
@@ -77,7 +98,13 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
                             + (format == FileFormat.CSV ? ". Pass --column-name " + (names.size() + 1) + "=NAME" : ""));
                 }
             }
-            return new InputFile(name, Files.size(path), contentDigest, source);
+            state.checkUnchanged();
+            return new InputFile(
+                    name,
+                    state.size(),
+                    contentDigest,
+                    source,
+                    format.isBinary() ? Optional.of(state) : Optional.empty());
         } catch (IOException | RuntimeException e) {
             throw describeFailure(name, e);
         }
@@ -108,6 +135,16 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
         Optional<TableException> columnError =
                 Throwables.getRootCause(error) instanceof SQLException ? source.findColumnError() : Optional.empty();
         return describeFailure(name, columnError.orElse(error));
+    }
+
+    void checkUnchanged() {
+        try {
+            if (readState.isPresent()) {
+                readState.get().checkUnchanged();
+            }
+        } catch (IOException e) {
+            throw describeFailure(name, e);
+        }
     }
 
     Optional<SourceColumn> findColumn(String columnName) {

@@ -26,6 +26,7 @@ final class ParquetFile implements SourceFile {
     private final SqlSession session;
     private final Path path;
     private final ParquetSchema schema;
+    private final ParquetDurations durations;
     private final List<Column> typedColumns;
     private final List<SourceColumn> columns = new ArrayList<>();
 
@@ -34,7 +35,7 @@ final class ParquetFile implements SourceFile {
         this.path = path;
         schema = new ParquetSchema(session, path);
         typedColumns = session.describeQuery("FROM " + openRelation());
-        ParquetDurations durations = ParquetDurations.readFooter(session, path);
+        durations = ParquetDurations.readFooter(session, path);
         for (Column column : typedColumns) {
             ValueSql value = schema.hasInt96(columns.size()) ? convertInt96(column) : ValueSql.ofColumn(column);
             columns.add(SourceColumn.ofTyped(column.name(), durations.convertColumn(column.name(), value)));
@@ -93,6 +94,7 @@ final class ParquetFile implements SourceFile {
 
     @Override
     public void checkValues() throws IOException {
+        durations.fields().forEach(field -> ArrowFile.checkExtensionTypes(field.getName(), field));
         ParquetPages.verifyChecksums(path);
         ParquetCalendar.checkDates(session, path, this, schema);
     }

@@ -2,6 +2,7 @@ package io.varve.sql.internal.importer;
 
 import com.google.common.base.Ascii;
 import io.varve.sql.internal.query.SqlText;
+import io.varve.sql.internal.query.ValueSql;
 import io.varve.table.ColumnType;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -54,6 +55,11 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
         return formatIf(type.name().equals("UUID") ? "true" : cast + "::VARCHAR = " + text, cast);
     }
 
+    /** Under a format such as %Y-%d-%m, the other reading of the same digits would mix two orders in one column. */
+    boolean readsIsoDates() {
+        return dateFormat == null || !dateFormat.matches("%Y[-/]%-?d[-/]%-?m.*");
+    }
+
     /** Allows spaces around the value. */
     static String formatMatch(String text, String pattern) {
         return "regexp_full_match(%s, ' *(%s) *')".formatted(text, pattern);
@@ -67,7 +73,7 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
                         text,
                         cast,
                         formatMatch(text, "-?(0|[1-9]\\d*)(\\.\\d{0," + scale + "}0*)?"),
-                        formatDigitsEqual(text, cast));
+                        formatDigitsEqual(text, new ValueSql(cast, type)));
     }
 
     private String formatFloatingPoint(ColumnType type) {
@@ -80,7 +86,7 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
                         cast,
                         exactDigitCount,
                         formatMatch(text, POSITIONAL_NUMBER),
-                        formatDigitsEqual(text, cast));
+                        formatDigitsEqual(text, new ValueSql(cast, type)));
     }
 
     private String formatDateTime(ColumnType type) {
@@ -93,8 +99,11 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
             case "TIMESTAMP_NS", "TIMESTAMPTZ_NS" -> formatTimePattern(9, false);
             default -> formatTimePattern(6, false);
         };
-        String iso = formatIf(
-                formatMatch(text, DATE + "([T ]" + time + ")" + (hasOffset ? OFFSET : "?")), formatCast(text, type));
+        String iso = !readsIsoDates()
+                ? "NULL::" + type
+                : formatIf(
+                        formatMatch(text, DATE + "([T ]" + time + ")" + (hasOffset ? OFFSET : "?")),
+                        formatCast(text, type));
         if (dateFormat == null || hasOffset != Ascii.toLowerCase(dateFormat).contains("%z")) {
             return iso;
         }
@@ -121,10 +130,10 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
     }
 
     /** Tests that {@code number} prints with the significant digits of {@code text}. */
-    private static String formatDigitsEqual(String text, String number) {
+    private static String formatDigitsEqual(String text, ValueSql number) {
         UnaryOperator<String> digits = value -> "trim(regexp_replace(" + value + ", '[eE].*|\\D', '', 'g'), '0')";
         return "CASE WHEN %s THEN %s = %s END"
-                .formatted(formatMatch(text, ANY_NUMBER), digits.apply(text), digits.apply(number + "::VARCHAR"));
+                .formatted(formatMatch(text, ANY_NUMBER), digits.apply(text), digits.apply(number.formatText()));
     }
 
     private static String formatCast(String value, ColumnType type) {

@@ -8,6 +8,7 @@ import io.varve.table.ColumnType;
 import io.varve.table.ColumnType.Kind;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,25 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
         // A computed value may call error(), which DuckDB refuses within the TRY of a conversion.
         return SqlText.formatBinding(
                 "varve_source", source.value(), formatPart(new ValueSql("varve_source", type), target));
+    }
+
+    /** Guards the {@code conversion} of another program's file, in which the bits of DuckDB's infinities are finite times. */
+    static String refuseInfiniteTimes(SourceColumn source, String conversion) {
+        ColumnType type = source.type();
+        List<ColumnType> timeTypes = List.of(ColumnType.TIMESTAMP_NS, ColumnType.TIMESTAMPTZ_NS);
+        if (type == null || !type.containsType(timeTypes::contains)) {
+            return conversion;
+        }
+        return "CASE WHEN %s THEN error(%s) ELSE %s END"
+                .formatted(
+                        timeTypes.stream()
+                                .map(timeType -> new ValueSql(source.value(), type)
+                                        .formatAnyPart(timeType, part -> part.sql() + " IN ('infinity', '-infinity')"))
+                                .collect(Collectors.joining(" OR ")),
+                        SqlText.quoteString(
+                                "column '" + source.name()
+                                        + "' has the first or the last time of the nanosecond range, which SQL would read as an infinity"),
+                        conversion);
     }
 
     private String formatConversion(SourceColumn source, ColumnType target) {
@@ -139,13 +159,15 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
 
     /** Returns an expression that is null unless the conversion is exact. */
     private String formatScalar(SourceColumn source, ColumnType target) {
-        String parsed = new TextParser(source, dateFormat).formatConversion(target);
-        if (target.getKind() == Kind.DATE || target.getKind() == Kind.TIMESTAMP) {
+        ColumnType type = source.type();
+        boolean isText = type == null || type.getArrowType() instanceof ArrowType.Utf8;
+        TextParser parser = new TextParser(source, isText ? dateFormat : null);
+        String parsed = parser.formatConversion(target);
+        if (parser.readsIsoDates() && (target.getKind() == Kind.DATE || target.getKind() == Kind.TIMESTAMP)) {
             // An export also has infinities and years that ISO 8601 does not cover.
             return "coalesce(%1$s, CASE WHEN TRY(%2$s::%3$s::VARCHAR) = %2$s THEN TRY_CAST(%2$s AS %3$s) END)"
                     .formatted(parsed, source.formatText(), target);
         }
-        ColumnType type = source.type();
         if (type == null
                 || !isNumber(type)
                 || !isNumber(target)

@@ -43,24 +43,28 @@ public final class Exporter {
             ArrowExporter.exportRows(session, table.getSchema(), rows, file);
         } else {
             session.createView("source", table.getSchema(), rows, 0);
-            String relation = format == FileFormat.JSON || format == FileFormat.JSONL
-                    ? refuseAlteredJson("source", table.getSchema())
-                    : "source";
+            // A CSV field with a union is JSON text too.
+            List<Column> jsonColumns = table.getSchema().columns().stream()
+                    .filter(column -> format == FileFormat.CSV
+                            ? column.type().containsType(part -> part.getKind() == ColumnType.Kind.UNION)
+                            : !format.isBinary())
+                    .toList();
+            String relation = refuseAlteredJson("source", jsonColumns);
             exportRelation(session, relation, table.getSchema(), format, file, keepsExactText);
         }
     }
 
     /** Returns a relation that fails at a JSON value which an import of a JSON file would not restore. */
-    private static String refuseAlteredJson(String relation, TableSchema schema) {
-        String advice = "; export CSV, Parquet or Arrow, or use 'varve sql --format' to ";
+    private static String refuseAlteredJson(String relation, List<Column> columns) {
+        String advice = "; export Parquet or Arrow, or use 'varve sql --format' to ";
         return refuseJsonValues(
                 refuseJsonValues(
                         relation,
-                        schema,
+                        columns,
                         part -> part.sql() + "::VARCHAR = 'null'",
                         "the JSON value null, which a JSON file cannot distinguish from SQL's null" + advice
                                 + "write both as null"),
-                schema,
+                columns,
                 part -> "regexp_matches(" + part.sql() + ", '^\\s|[\\r\\n]|\\s$')",
                 "a JSON value with a line break or surrounding whitespace, which a JSON file cannot keep" + advice
                         + "write spaces instead");
@@ -73,8 +77,8 @@ public final class Exporter {
     }
 
     private static String refuseJsonValues(
-            String relation, TableSchema schema, Function<ValueSql, String> isRefused, String description) {
-        String checks = schema.columns().stream()
+            String relation, List<Column> columns, Function<ValueSql, String> isRefused, String description) {
+        String checks = columns.stream()
                 .filter(column -> column.type().containsType(ColumnType.JSON::equals))
                 .map(column -> "WHEN %s THEN error(%s) "
                         .formatted(
@@ -125,7 +129,7 @@ public final class Exporter {
         List<Column> columns = schema.columns();
         String jsonRelation = refuseJsonValues(
                 relation,
-                schema,
+                columns,
                 Exporter::formatIsNonStandard,
                 "a JSON value with a trailing comma, nan or inf, which a JSON file cannot have; export CSV, Parquet or Arrow");
         switch (format) {

@@ -47,10 +47,10 @@ public final class QueryRunner {
             for (int index = 1; index <= metadata.getColumnCount(); index++) {
                 String type = metadata.getColumnTypeName(index);
                 boolean isJson = parsesNested && SqlText.isNestedType(type);
-                String value = isJson ? new ValueSql("c" + index, new ColumnType(type)).formatJson() : "c" + index;
+                ValueSql value = new ValueSql("c" + index, new ColumnType(type));
                 described.add(new ResultColumn(
                         metadata.getColumnLabel(index),
-                        NATIVE_TYPE.matcher(type).matches() ? value : value + "::VARCHAR",
+                        NATIVE_TYPE.matcher(type).matches() ? value.sql() : formatText(value, isJson),
                         isJson));
             }
             return described;
@@ -68,6 +68,15 @@ public final class QueryRunner {
                             columns.stream().map(ResultColumn::name).toList(), () -> rows);
                     return true;
                 });
+    }
+
+    private static String formatText(ValueSql value, boolean isJson) {
+        if (isJson) {
+            return value.formatJson() + "::VARCHAR";
+        }
+        return value.type().containsType(part -> part.getKind() == ColumnType.Kind.UNION)
+                ? value.sql() + "::VARCHAR"
+                : value.formatText();
     }
 
     private static Iterator<List<@Nullable Object>> iterateRows(ResultSet result, List<ResultColumn> columns) {
