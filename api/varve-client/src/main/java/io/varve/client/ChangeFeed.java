@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import com.google.common.collect.Iterables;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Watch;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of a database in order, each exactly once. Its only state is the last version returned, so it continues
@@ -21,7 +23,10 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
 
     private final Database database;
     private final int waitMillis;
-    private volatile long lastVersion;
+
+    // Guarded by this.
+    private long lastVersion;
+    private @Nullable FeedPoll lastPoll;
 
     ChangeFeed(Database database, long afterVersion, Duration callTimeout) {
         this.database = database;
@@ -30,8 +35,9 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
     }
 
     /** Returns the last version returned. Pass it to {@link Database#watch} to continue in another process. */
-    public long getLastVersion() {
-        return lastVersion;
+    public synchronized long getLastVersion() {
+        List<VersionInfo> received = lastPoll == null ? List.of() : lastPoll.getReceivedVersions();
+        return received.isEmpty() ? lastVersion : Iterables.getLast(received).version();
     }
 
     /** Returns the next versions as soon as there are any, or an empty list after about a second. */
@@ -39,8 +45,21 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
         return advancePast(startPoll().awaitResult());
     }
 
+    /** If the future is cancelled, or it or a wait for it times out, the next poll returns its versions. */
     public CompletableFuture<List<VersionInfo>> pollAsync() {
-        return startPoll().toFuture().thenApply(this::advancePast);
+        Call<List<VersionInfo>> call = startPoll();
+        FeedPoll poll = new FeedPoll();
+        synchronized (this) {
+            lastPoll = poll;
+        }
+        call.toFuture().whenComplete((versions, error) -> {
+            if (error == null) {
+                poll.completeWith(versions);
+            } else {
+                poll.completeExceptionally(error);
+            }
+        });
+        return poll;
     }
 
     /** Returns an endless iterator that blocks until the next version exists. */
@@ -52,7 +71,7 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
             @Override
             public boolean hasNext() {
                 // A poll or another iterator may have returned some of the page.
-                while (!page.isEmpty() && page.element().version() <= lastVersion) {
+                while (!page.isEmpty() && page.element().version() <= finishLastPoll()) {
                     page.remove();
                 }
                 while (page.isEmpty()) {
@@ -65,7 +84,7 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
             public VersionInfo next() {
                 boolean unused = hasNext();
                 VersionInfo version = page.remove();
-                lastVersion = version.version();
+                advancePast(List.of(version));
                 return version;
             }
         };
@@ -74,14 +93,31 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
     private Call<List<VersionInfo>> startPoll() {
         return database.startRead(
                 Request.newBuilder()
-                        .setWatch(
-                                Watch.newBuilder().setAfterVersion(lastVersion).setWaitMs(waitMillis)),
+                        .setWatch(Watch.newBuilder()
+                                .setAfterVersion(finishLastPoll())
+                                .setWaitMs(waitMillis)),
                 response -> response.getHistoryPage().getManifestsList().stream()
                         .map(VersionInfo::fromManifest)
                         .toList());
     }
 
-    private List<VersionInfo> advancePast(List<VersionInfo> versions) {
+    /** Cancels a poll that its caller has abandoned, so that it delivers nothing later. Returns the last version. */
+    private long finishLastPoll() {
+        FeedPoll poll;
+        synchronized (this) {
+            poll = lastPoll;
+        }
+        if (poll != null) {
+            poll.cancel(false);
+        }
+        synchronized (this) {
+            lastVersion = getLastVersion();
+            lastPoll = null;
+            return lastVersion;
+        }
+    }
+
+    private synchronized List<VersionInfo> advancePast(List<VersionInfo> versions) {
         if (!versions.isEmpty()) {
             lastVersion = versions.get(versions.size() - 1).version();
         }

@@ -2,12 +2,16 @@ package io.varve.client;
 
 import io.varve.client.internal.call.Operation;
 import io.varve.client.internal.call.OperationFactory;
+import io.varve.client.internal.call.RunOrigin;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RunStart;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +48,10 @@ final class CompositeOperation implements Operation {
         return awaitStep(operations.startMutation(request.setDatabase(database), findAbortFailure()));
     }
 
-    /** See {@link OperationFactory#startMutation(Request.Builder, Response, boolean, boolean)}. */
-    CompletableFuture<Response> sendMutation(Request.Builder request, boolean hasCallerId, boolean hasLogPosition) {
-        return awaitStep(operations.startMutation(
-                request.setDatabase(database), findAbortFailure(), hasCallerId, hasLogPosition));
+    /** See {@link OperationFactory#startMutation(Request.Builder, Response, boolean, RunOrigin)}. */
+    CompletableFuture<Response> sendMutation(Request.Builder request, boolean hasCallerId, @Nullable RunOrigin origin) {
+        return awaitStep(
+                operations.startMutation(request.setDatabase(database), findAbortFailure(), hasCallerId, origin));
     }
 
     CompletableFuture<Response> sendRead(Request.Builder request) {
@@ -57,6 +61,15 @@ final class CompositeOperation implements Operation {
     /** Sends the {@code lookup} with which a run begins. */
     CompletableFuture<Response> sendFirstLookup(Request.Builder lookup) {
         return operations.getStartingRuns().awaitPosition(database, lookup.getIdempotencyKey(), sendRead(lookup));
+    }
+
+    /** Reads the shard's clock, and passes {@code origin} in that clock to {@code consumer}. */
+    CompletableFuture<Response> fetchRunStart(RunOrigin origin, Consumer<RunStart> consumer) {
+        return sendRead(Request.newBuilder().setGetLogPosition(GetLogPosition.getDefaultInstance()))
+                .thenApply(position -> {
+                    operations.computeRunStart(origin, position.getLogStatus()).ifPresent(consumer);
+                    return position;
+                });
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.varve.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
+import io.varve.client.internal.call.RunOrigin;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DeleteTag;
@@ -41,8 +43,8 @@ public final class Database {
     }
 
     /**
-     * Returns a new run of the job with {@code idempotencyKey} and the saved {@code requestId}. Creating it sends nothing.
-     * The handle from {@link Job#getDatabase} returns its own job, so that a library's steps join it.
+     * Returns a new run of the job with {@code idempotencyKey} and the saved {@code requestId}. Creating it sends nothing,
+     * but a later {@link #resolve} of the key stops it. The handle from {@link Job#getDatabase} returns its own job, so that a library's steps join it.
      */
     public Job newJob(@Nullable String idempotencyKey, @Nullable RequestId requestId) {
         if (job == null) {
@@ -341,7 +343,7 @@ public final class Database {
     /**
      * Returns the final outcome of a mutation. If it has not taken effect, this ensures that it never will. A new call
      * can then use the same idempotency key, but not the same request id. An open transaction that {@code request} names
-     * is aborted. A key covers every earlier call of this client, and those of other clients that have reached a leader.
+     * is aborted. A key covers every earlier call and {@link Job}, in any process.
      *
      * @throws NotFoundException for a key, if the database has never existed
      * @throws UncertainOutcomeException if no leader answers, or the request id is older than the ledger's retention
@@ -365,8 +367,14 @@ public final class Database {
                 : CompositeOperation.startCall(
                         this,
                         () -> RequestIdentity.fromRequest(request.build()),
-                        operation -> owner.getUnappliedState().sendAttempt(operation, request),
+                        operation -> owner.getUnappliedState()
+                                .sendAttempt(operation, request, beginRun(request.getIdempotencyKey())),
                         decoder);
+    }
+
+    /** Returns the origin of a run that begins now. */
+    RunOrigin beginRun(@Nullable String idempotencyKey) {
+        return dispatcher.operations().beginRun(name, Strings.nullToEmpty(idempotencyKey));
     }
 
     boolean hasJob() {

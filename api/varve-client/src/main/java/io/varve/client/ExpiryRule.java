@@ -34,6 +34,11 @@ public final class ExpiryRule {
         return new ExpiryRule(ExpireVersions.newBuilder().setMinAgeMs(age.toMillis()));
     }
 
+    /** Returns a rule that selects no more than {@code estimate} counted, whatever has been committed since. */
+    public ExpiryRule limitTo(ReleaseEstimate estimate) {
+        return new ExpiryRule(message.toBuilder().setMaxHorizon(estimate.horizon()));
+    }
+
     ExpireVersions toMessage() {
         return message;
     }

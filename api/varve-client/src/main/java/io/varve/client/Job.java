@@ -12,8 +12,10 @@ import io.varve.protocol.RequestId;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +58,8 @@ public final class Job {
         state = new JobState(
                 Objects.toString(idempotencyKey, ""),
                 savedId == null ? Suppliers.memoize(dispatcher.operations()::generateRequestId) : savedId::toString,
-                savedId != null);
+                savedId != null,
+                dispatcher.operations().beginRun(databaseName, Objects.toString(idempotencyKey, "")));
         database = new Database(dispatcher, databaseName, this);
     }
 
@@ -142,10 +145,24 @@ public final class Job {
         return VarveClient.startDrop(database, "", isForced).awaitResult();
     }
 
+    /** Drops the job's database, or throws {@link VersionConflictException} if it has a version that {@code estimate} did not count. */
+    public CommitResult dropDatabase(boolean isForced, ReleaseEstimate estimate) {
+        DropDatabase.Builder drop = DropDatabase.newBuilder().setForce(isForced).setMaxHorizon(estimate.horizon());
+        return database.startMutation(Request.newBuilder().setDropDatabase(drop), CommitResult::fromResponse)
+                .awaitResult();
+    }
+
     /**
-     * Begins the run, unless it has begun, and returns the commit that already holds its key or request id. Call it before
-     * any slow step: a later resolve of the key then prevents this run's commit. It sends nothing for a job that is not
-     * repeatable.
+     * Ends the pending attempts of the job's mutation, and fails later ones unsent, with the message {@code reason}. If
+     * {@link #mayHaveEffect} is false afterwards, this run never has an effect. Any thread may call this.
+     */
+    public void abortAttempts(String reason) {
+        state.abortAttempts(reason);
+    }
+
+    /**
+     * Returns the commit that already holds the job's key or request id. Only the first call looks it up, and none does for
+     * a job that is not repeatable.
      */
     public Optional<CommitResult> beginRun() {
         return runSteps(() -> {
@@ -186,7 +203,7 @@ public final class Job {
 
     /**
      * Runs {@code steps}. If they fail, it resolves the job where that is needed, and then throws their exception if the job
-     * had no effect. An {@link IllegalArgumentException} does not cancel the request id or other runs.
+     * had no effect. An {@link IllegalArgumentException}, but no subclass of it, leaves an unused saved request id usable.
      *
      * @throws AlreadyCommittedException if they fail and the job has committed
      * @throws UncertainOutcomeException if they fail and the job may have taken effect. It names {@link #getIdentity}
@@ -275,16 +292,17 @@ public final class Job {
         boolean statesOutcome = error instanceof AlreadyCommittedException
                 || error instanceof RequestIdReusedException
                 || error instanceof UncertainOutcomeException;
-        boolean isUsageError =
-                error instanceof IllegalArgumentException && state.getOutcome().isUnused();
-        if (statesOutcome || isUsageError || !mayHaveEffect()) {
+        if (statesOutcome || !mayHaveEffect()) {
             return null;
         }
+        boolean isUsageError = error.getClass() == IllegalArgumentException.class && state.hasUnusedSavedId();
         Response failure = Failures.newResponse(describeError(error, ""));
         return CompositeOperation.startCall(
                 database,
                 this::getIdentity,
-                operation -> state.resolveFailure(operation, failure, ""),
+                operation -> isUsageError
+                        ? state.lookUpFailure(operation, failure)
+                        : state.resolveFailure(operation, failure, ""),
                 response -> response);
     }
 

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.client.internal.call.RunOrigin;
 import io.varve.client.internal.outcome.RunOutcome;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
@@ -8,6 +9,7 @@ import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RunStart;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,11 +24,13 @@ final class JobState {
     private final String idempotencyKey;
     private final Supplier<String> requestId;
     private final boolean isIdSaved;
+    private final RunOrigin origin;
     private final RunOutcome outcome;
     private final CompletableFuture<String> abortReason = new CompletableFuture<>();
 
     // Guarded by this.
     private @Nullable OutcomeReport initialOutcome;
+    private @Nullable RunStart runStart;
     private JobContext context = JobContext.getDefaultInstance();
 
     /**
@@ -34,7 +38,8 @@ final class JobState {
      *
      * @param isIdSaved whether another run may have the same {@code requestId}
      */
-    JobState(String idempotencyKey, Supplier<String> requestId, boolean isIdSaved) {
+    JobState(String idempotencyKey, Supplier<String> requestId, boolean isIdSaved, RunOrigin origin) {
+        this.origin = origin;
         this.idempotencyKey = idempotencyKey;
         this.requestId = requestId;
         this.isIdSaved = isIdSaved;
@@ -83,17 +88,42 @@ final class JobState {
         return operation
                 .sendFirstLookup(RequestIdentity.fromFields(isIdSaved ? requestId.get() : "", idempotencyKey, "")
                         .newLookupRequest())
+                .thenCompose(lookup -> fetchRunStart(operation, lookup))
                 .thenApply(this::recordLookup);
     }
 
-    /** Sends {@code request} as an attempt of the job's mutation. The response's outcome class covers earlier attempts. */
-    CompletableFuture<Response> sendAttempt(CompositeOperation operation, Request.Builder request) {
+    /** The fence in {@code lookup} may be later than the start of this run. Returns {@code lookup}, or a failure. */
+    private CompletableFuture<Response> fetchRunStart(CompositeOperation operation, Response lookup) {
+        long fencePosition = lookup.getOutcome().getLogPosition();
+        return fencePosition == 0 || fencePosition == origin.knownFencePosition()
+                ? CompletableFuture.completedFuture(lookup)
+                : operation
+                        .fetchRunStart(origin, this::setRunStart)
+                        .thenApply(status -> status.hasFailure() ? status : lookup);
+    }
+
+    private synchronized void setRunStart(RunStart start) {
+        runStart = start;
+    }
+
+    /**
+     * Sends {@code request} as an attempt of the job's mutation. The response's outcome class covers earlier attempts.
+     *
+     * @param callOrigin counts if {@code request} has another key than the job
+     */
+    CompletableFuture<Response> sendAttempt(
+            CompositeOperation operation, Request.Builder request, RunOrigin callOrigin) {
         boolean hasCallerId = !request.getRequestId().isEmpty() || outcome.mayHaveSentId();
         request.setRequestId(selectRequestId(request)).setIdempotencyKey(selectIdempotencyKey(request));
-        boolean hasLogPosition = beginAttempt(request);
+        RunOutcome.Attempt attempt =
+                outcome.beginAttempt(request.getRequestId(), request.getCommit().hasTransaction());
+        boolean hasLogPosition = addContext(request);
+        RunOrigin keyOrigin = request.getIdempotencyKey().equals(idempotencyKey) ? origin : callOrigin;
         // After beginAttempt, so that an attempt that abortAttempts misses already counts for mayHaveEffect.
         abortReason.thenAccept(operation::abort);
-        return operation.sendMutation(request, hasCallerId, hasLogPosition).thenApply(this::recordAttempt);
+        return operation
+                .sendMutation(request, hasCallerId, hasLogPosition ? null : keyOrigin)
+                .thenApply(response -> recordAttempt(attempt, response));
     }
 
     /** Ends the pending attempts, and fails later ones unsent. */
@@ -125,27 +155,41 @@ final class JobState {
         Request.Builder request = RequestIdentity.fromFields(
                         idempotencyKey.isEmpty() ? requestId.get() : "", idempotencyKey, "")
                 .newResolveRequest()
-                .setLogPosition(getLogPosition())
                 .mergeResolve(resolve.get());
+        addPosition(request);
         return operation
                 .sendMutation(request)
                 .thenApply(resolution -> outcome.recordResolution(response.getFailure(), resolution));
     }
 
-    private synchronized long getLogPosition() {
-        return initialOutcome == null ? 0 : initialOutcome.getLogPosition();
+    /** Returns whether a resolve would cancel a saved request id that this run has not used. */
+    boolean hasUnusedSavedId() {
+        return isIdSaved && idempotencyKey.isEmpty() && outcome.isUnused();
+    }
+
+    /** Like {@link #resolveFailure}, but only looks for the job's commit, so that the request id stays usable. */
+    CompletableFuture<Response> lookUpFailure(CompositeOperation operation, Response response) {
+        return operation
+                .sendRead(getIdentity("").newLookupRequest())
+                .thenApply(lookup -> outcome.recordFailureLookup(response.getFailure(), lookup));
+    }
+
+    private synchronized void addPosition(Request.Builder request) {
+        request.setLogPosition(initialOutcome == null ? 0 : initialOutcome.getLogPosition());
+        if (runStart != null) {
+            request.setRunStart(runStart);
+        }
     }
 
     /** Returns whether {@code request} got a log position. */
-    private synchronized boolean beginAttempt(Request.Builder request) {
-        outcome.beginAttempt();
+    private synchronized boolean addContext(Request.Builder request) {
         if (!context.equals(JobContext.getDefaultInstance())) {
             request.setJob(context);
         }
-        if (initialOutcome == null || !request.getIdempotencyKey().equals(idempotencyKey)) {
+        if (initialOutcome == null || !request.getIdempotencyKey().equals(idempotencyKey) || idempotencyKey.isEmpty()) {
             return false;
         }
-        request.setLogPosition(initialOutcome.getLogPosition());
+        addPosition(request);
         return true;
     }
 
@@ -157,13 +201,13 @@ final class JobState {
         return response;
     }
 
-    private synchronized Response recordAttempt(Response response) {
+    private synchronized Response recordAttempt(RunOutcome.Attempt attempt, Response response) {
         if (Failures.isUnrecordedConflict(response.getFailure()) && initialOutcome == null && outcome.isRepeatable()) {
-            // The run began with this attempt.
+            // No fence up to this attempt's position has superseded the run.
             initialOutcome = OutcomeReport.newBuilder()
                     .setLogPosition(response.getFailure().getLogPosition())
                     .build();
         }
-        return outcome.recordAttempt(response);
+        return outcome.recordAttempt(attempt, response);
     }
 }

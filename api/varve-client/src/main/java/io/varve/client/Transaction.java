@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.varve.client.internal.call.RunOrigin;
 import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.client.internal.staging.BatchBuilder;
 import io.varve.client.internal.staging.LeaseRenewer;
@@ -301,6 +302,7 @@ public final class Transaction implements AutoCloseable {
 
     /** Sends the commit after a staging failure too: only the leader knows the journal, the key and the request id. */
     private CompletableFuture<Response> runCommit(CompositeOperation operation, Request.Builder request) {
+        RunOrigin origin = database.beginRun(request.getIdempotencyKey());
         StagingPipeline current;
         synchronized (this) {
             current = endOpenBatch();
@@ -315,7 +317,7 @@ public final class Transaction implements AutoCloseable {
                     if (!waitResult.hasFailure()) {
                         current.getCommittableSummary().copyTo(request.getCommitBuilder());
                     }
-                    return job.sendAttempt(operation, request);
+                    return job.sendAttempt(operation, request, origin);
                 })
                 .thenApply(response -> finishCommit(response, current.getStatus()));
     }

@@ -28,7 +28,8 @@ final class TransactionOpener {
                 : new JobState(
                         Objects.toString(options.idempotencyKey(), ""),
                         () -> Objects.toString(options.requestId(), ""),
-                        options.requestId() != null);
+                        options.requestId() != null,
+                        database.beginRun(options.idempotencyKey()));
         this.lease = options.lease();
     }
 
@@ -71,7 +72,7 @@ final class TransactionOpener {
 
     private CompletableFuture<Response> acquireOwnership(CompositeOperation operation, Request.Builder request) {
         return operation
-                .sendMutation(request, /* hasCallerId= */ false, /* hasLogPosition= */ false)
+                .sendMutation(request, /* hasCallerId= */ false, /* origin= */ null)
                 .thenApply(response -> {
                     if (!response.hasFailure()) {
                         transaction = new Transaction(database, job, response.getTransaction());

@@ -1,12 +1,20 @@
 package io.varve.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest {
     @Test
@@ -19,6 +27,32 @@ class ChangeFeedTest {
             assertThat(feed.getLastVersion()).isEqualTo(1);
             assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(2L, 3L);
             assertThat(versions.next().version()).isEqualTo(4);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"complete", "cancel", "get", "dependent"})
+    void nextPollReturnsVersionsOfAbandonedPoll(String form) throws InterruptedException {
+        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+        try (VarveClient client = VarveClient.builder()
+                .handler(ChangeFeedTest::returnTwoVersions)
+                .callbackExecutor(callbacks::add)
+                .build()) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            CompletableFuture<List<VersionInfo>> poll = feed.pollAsync();
+            switch (form) {
+                case "complete" -> poll.complete(List.of());
+                case "cancel" -> poll.cancel(true);
+                case "get" ->
+                    assertThatThrownBy(() -> poll.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+                default -> poll.thenApply(List::size).cancel(true);
+            }
+            callbacks.take().run();
+            assertThat(feed.getLastVersion()).isZero();
+            CompletableFuture<Long> versionInCallback = feed.pollAsync().thenApply(versions -> feed.getLastVersion());
+            callbacks.take().run();
+            assertThat(versionInCallback).isCompletedWithValue(2L);
+            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(3L, 4L);
         }
     }
 

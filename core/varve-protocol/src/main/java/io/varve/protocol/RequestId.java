@@ -41,6 +41,11 @@ public record RequestId(UUID uuid) {
         return new RequestId(uuid);
     }
 
+    /** Returns whether two texts name one id, as upper-case and lower-case digits do. An empty text names none. */
+    public static boolean isSameId(String first, String second) {
+        return !first.isEmpty() && !second.isEmpty() && parse(first).equals(parse(second));
+    }
+
     public long getIssueTimeMillis() {
         return uuid.getMostSignificantBits() >>> 16;
     }

@@ -161,7 +161,9 @@ public final class Committer {
             throw new FailureException(
                     FailureCode.TABLE_NOT_FOUND, "Database '" + name + "' has no table '" + change.getTable() + "'");
         }
-        TableHead.Builder head = exists ? requireNonNull(stored).toBuilder() : TableHead.newBuilder();
+        TableHead.Builder head = exists
+                ? requireNonNull(stored).toBuilder()
+                : TableHead.newBuilder().setCreatedVersion(version);
         checkMetadata(change, head);
         Insertions.applyChange(decision, name, database, tableKey, change);
         if (exists && change.getFormatCheck().getRequiresNewTable() && !change.getTruncate()) {

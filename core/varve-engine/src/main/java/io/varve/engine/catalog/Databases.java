@@ -15,6 +15,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.DatabaseDescriptor;
 import io.varve.protocol.v1.DatabasePage;
+import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.ListDatabases;
 import io.varve.protocol.v1.Manifest;
@@ -55,11 +56,20 @@ public final class Databases {
     }
 
     public static Response dropDatabase(Decision decision, Request request, boolean hasOpenTransaction) {
+
         DatabaseEntry stored = findEntry(decision.getView(), request.getDatabase());
         DatabaseEntry database = stored != null && stored.hasPendingImport()
                 ? DatabaseImport.abandonImport(decision, request.getDatabase(), stored)
                 : getDatabase(decision.getView(), request.getDatabase());
-        if (!request.getDropDatabase().getForce() && (hasOpenTransaction || database.getTagCount() > 0)) {
+        DropDatabase drop = request.getDropDatabase();
+        if (drop.hasMaxHorizon() && !database.getDropped() && database.getVersion() >= drop.getMaxHorizon()) {
+            throw newConflict(
+                    FailureCode.VERSION_CONFLICT,
+                    request.getDatabase(),
+                    database,
+                    "the drop was confirmed only for the versions below " + drop.getMaxHorizon());
+        }
+        if (!drop.getForce() && (hasOpenTransaction || database.getTagCount() > 0)) {
             throw new FailureException(
                     FailureCode.DATABASE_IN_USE,
                     "Database '" + request.getDatabase() + "' has "

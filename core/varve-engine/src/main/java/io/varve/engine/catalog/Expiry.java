@@ -26,6 +26,7 @@ public final class Expiry {
 
     /** Raises the expiry horizon, at most to the head and to {@code minBaseVersion} of the open transactions. */
     public static Response expireVersions(Decision decision, Request request, OptionalLong minBaseVersion) {
+
         String name = request.getDatabase();
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
         long beforeVersion =
@@ -83,7 +84,7 @@ public final class Expiry {
     /** Returns the lowest version that {@code rule} keeps. */
     private static long resolveRule(IndexView view, @Nullable WallTime now, Request request, ExpireVersions rule) {
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
-        return switch (rule.getRuleCase()) {
+        long beforeVersion = switch (rule.getRuleCase()) {
             case BEFORE_VERSION, RULE_NOT_SET -> rule.getBeforeVersion();
             case KEPT_VERSION_COUNT -> database.getVersion() - rule.getKeptVersionCount() + 1;
             case MIN_AGE_MS -> {
@@ -93,6 +94,7 @@ public final class Expiry {
                         view, request.getDatabase(), database, nowMillis - rule.getMinAgeMs());
             }
         };
+        return rule.hasMaxHorizon() ? Math.min(beforeVersion, rule.getMaxHorizon()) : beforeVersion;
     }
 
     /** Returns the lowest reading of all clocks (R15), or fails with {@code CLOCK_SKEW}. */

@@ -85,6 +85,7 @@ public final class Tables {
                 : TableHead.newBuilder()
                         .setChangedVersion(database.getRestoreVersion())
                         .setDefinitionVersion(definition.getVersion())
+                        .setCreatedVersion(definition.getCreatedVersion())
                         .setFirstBlockId(definition.getFirstBlockId())
                         .setMetadataVersion(definition.getMetadataVersion())
                         .setMetadataHash(
@@ -108,6 +109,7 @@ public final class Tables {
         byte[] key = VersionedEntries.encodeKey(tableKey, version);
         TableDefinition.Builder definition = TableDefinition.newBuilder()
                 .setVersion(version)
+                .setCreatedVersion(head.getCreatedVersion())
                 .setFirstBlockId(head.getFirstBlockId())
                 .setMetadataRequired(head.getMetadataRequired())
                 .setDropped(head.getDropped());

@@ -60,6 +60,7 @@ public final class Tags {
     }
 
     public static Response deleteTag(Decision decision, Request request) {
+
         String name = request.getDatabase();
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
         TagDescriptor tag = getTag(

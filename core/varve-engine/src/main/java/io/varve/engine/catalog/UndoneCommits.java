@@ -19,16 +19,19 @@ public final class UndoneCommits {
     private UndoneCommits() {}
 
     /**
-     * Returns whether the database was dropped or restored to before the version of {@code receipt}, or a table that it
-     * changed was dropped or truncated. {@code request} is a re-send or a lookup of the mutation.
+     * Returns whether the database was dropped or restored to before the version of {@code receipt}, a table that it
+     * changed was dropped, or one to which it added blocks was truncated.
+     * {@code request} is a re-send or a lookup of the mutation.
      *
      * @param recordedTables what {@link #findChangedTables} returned for the mutation, if that was recorded
      */
     public static boolean isUndone(
             IndexView view, Request request, CommitReceipt receipt, @Nullable ChangedTables recordedTables) {
         String name = request.getDatabase();
-        List<String> tables =
-                recordedTables == null ? inferChangedTables(view, request, receipt) : recordedTables.getNamesList();
+        ChangedTables tables =
+                recordedTables != null && recordedTables.getHasAddedBlocksCount() == recordedTables.getNamesCount()
+                        ? recordedTables
+                        : inferChangedTables(view, request, receipt, recordedTables);
         if (tables == null) {
             return false;
         }
@@ -40,19 +43,31 @@ public final class UndoneCommits {
                 && !Lineage.load(view, name, database.getVersion()).containsVersion(receipt.getVersion())) {
             return true;
         }
-        List<byte[]> tableKeys =
-                tables.stream().map(table -> Tables.encodeTableKey(name, table)).toList();
+        List<byte[]> tableKeys = tables.getNamesList().stream()
+                .map(table -> Tables.encodeTableKey(name, table))
+                .toList();
         view.prefetchKeys(Family.TABLE_HEADS, tableKeys);
-        // A later truncation or re-creation starts a table above every block id of the commit.
-        long laterBlockId = receipt.getFirstBlockId() + Math.max(1, receipt.getAddedBlockCount());
-        for (byte[] tableKey : tableKeys) {
-            TableHead head = Tables.findHead(view, name, database, tableKey);
+        for (int index = 0; index < tableKeys.size(); index++) {
+            TableHead head = Tables.findHead(view, name, database, tableKeys.get(index));
             if (head == null
-                    || (head.getDefinitionVersion() > receipt.getVersion() && head.getFirstBlockId() >= laterBlockId)) {
+                    || head.getCreatedVersion() > receipt.getVersion()
+                    || isCleared(head, receipt, tables, index)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether the table at {@code index} has started again without the mutation's change. */
+    private static boolean isCleared(TableHead head, CommitReceipt receipt, ChangedTables tables, int index) {
+        // A later truncation or re-creation starts a table above every block id of the commit.
+        long endBlockId = receipt.getFirstBlockId() + receipt.getAddedBlockCount();
+        if (index >= tables.getHasAddedBlocksCount()) {
+            // Release 0.3.0 did not record whether the table got blocks.
+            return head.getDefinitionVersion() > receipt.getVersion()
+                    && head.getFirstBlockId() >= Math.max(endBlockId, receipt.getFirstBlockId() + 1);
+        }
+        return tables.getHasAddedBlocks(index) && head.getFirstBlockId() >= endBlockId;
     }
 
     /** Returns the tables that {@code request} changed and kept, or empty if it made no version with {@code receipt}. */
@@ -63,7 +78,8 @@ public final class UndoneCommits {
         ChangedTables.Builder tables = ChangedTables.newBuilder();
         for (TableChange change : request.getCommit().getChangesList()) {
             if (!change.getDrop()) {
-                tables.addNames(change.getTable());
+                tables.addNames(change.getTable())
+                        .addHasAddedBlocks(change.getStagedBlockCount() + change.getAddedBlocksCount() > 0);
             }
         }
         return Optional.of(tables.build());
@@ -75,19 +91,24 @@ public final class UndoneCommits {
     }
 
     /** Returns the known tables that the mutation changed and kept, or null if it is not known to have made a version. */
-    private static @Nullable List<String> inferChangedTables(IndexView view, Request request, CommitReceipt receipt) {
-        Optional<ChangedTables> resentTables = findChangedTables(request, receipt);
-        if (resentTables.isPresent()) {
-            return resentTables.get().getNamesList();
-        }
+    private static @Nullable ChangedTables inferChangedTables(
+            IndexView view, Request request, CommitReceipt receipt, @Nullable ChangedTables recordedTables) {
         Manifest manifest =
                 Versions.MANIFESTS.get(view, Versions.encodeKey(request.getDatabase(), receipt.getVersion()));
-        if (manifest == null || !manifest.getRequestId().equals(receipt.getRequestId())) {
-            return isCommit(receipt) ? List.of() : null;
+        boolean hasManifest = manifest != null && manifest.getRequestId().equals(receipt.getRequestId());
+        // The manifest of an expired version has no tables.
+        if (manifest != null && hasManifest && manifest.getTablesCount() > 0) {
+            ChangedTables.Builder tables = ChangedTables.newBuilder();
+            for (TableDelta delta : manifest.getTablesList()) {
+                if (!delta.getDropped()) {
+                    tables.addNames(delta.getTable()).addHasAddedBlocks(delta.getAddedBlockCount() > 0);
+                }
+            }
+            return tables.build();
         }
-        return manifest.getTablesList().stream()
-                .filter(delta -> !delta.getDropped())
-                .map(TableDelta::getTable)
-                .toList();
+        return recordedTables != null
+                ? recordedTables
+                : findChangedTables(request, receipt)
+                        .orElse(hasManifest || isCommit(receipt) ? ChangedTables.getDefaultInstance() : null);
     }
 }

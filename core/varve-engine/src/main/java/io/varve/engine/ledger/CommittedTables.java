@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedTables {
     private CommittedTables() {}
 
-    /** See {@link UndoneCommits#isUndone}. */
-    public static boolean isUndone(IndexView view, Request request, CommitReceipt receipt) {
-        return UndoneCommits.isUndone(view, request, receipt, findTables(view, request, receipt));
+    /** See {@link UndoneCommits#isUndone}. {@code tables} are those of the entry that holds {@code receipt}, if it has them. */
+    public static boolean isUndone(IndexView view, Request request, CommitReceipt receipt, ChangedTables tables) {
+        return UndoneCommits.isUndone(
+                view, request, receipt, tables.getNamesCount() > 0 ? tables : findTables(view, request, receipt));
     }
 
     private static @Nullable ChangedTables findTables(IndexView view, Request request, CommitReceipt receipt) {

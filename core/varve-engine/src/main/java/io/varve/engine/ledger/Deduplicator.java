@@ -2,6 +2,7 @@ package io.varve.engine.ledger;
 
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.UndoneCommits;
+import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
@@ -46,6 +47,7 @@ public final class Deduplicator {
         if (id != null) {
             LedgerEntry.Builder entry = LedgerEntry.newBuilder()
                     .setRequestDigest(RequestDigests.digestRequest(request))
+                    .setCommitDigest(RequestDigests.digestCommit(request))
                     .setResponse(ResultRecords.toRecord(response))
                     .setIdempotencyKey(response.hasFailure() ? request.getIdempotencyKey() : "");
             if (response.hasReceipt()) {
@@ -94,7 +96,7 @@ public final class Deduplicator {
         if (!isDropped
                 && (RequestDigests.matchesContent(entry.getContentDigest(), request)
                         || RequestDigests.matchesInputs(entry.getReceipt(), request))) {
-            return newReplay(view, request, Response.newBuilder().setReceipt(receipt));
+            return newReplay(view, request, Response.newBuilder().setReceipt(receipt), entry.getChangedTables());
         }
         String message = "Idempotency key '" + request.getIdempotencyKey() + "' was committed as version "
                 + receipt.getVersion() + (isDropped ? " before the database was dropped" : " with other content");
@@ -106,10 +108,9 @@ public final class Deduplicator {
         // A replay would not record the request's key.
         boolean hasEqualInputs = request.getIdempotencyKey().isEmpty()
                 && RequestDigests.matchesInputs(entry.getResponse().getReceipt(), request);
-        if (entry.getRequestDigest().isEmpty()
-                || RequestDigests.matchesRequest(entry.getRequestDigest(), request)
-                || hasEqualInputs) {
-            return newReplay(view, request, ResultRecords.toMessage(entry.getResponse()).toBuilder());
+        if (entry.getRequestDigest().isEmpty() || RequestDigests.matchesRequest(entry, request) || hasEqualInputs) {
+            return newReplay(
+                    view, request, ResultRecords.toMessage(entry.getResponse()).toBuilder(), entry.getChangedTables());
         }
         Failure.Builder failure = Failures.newFailure(
                 FailureCode.REQUEST_ID_REUSED,
@@ -121,9 +122,11 @@ public final class Deduplicator {
         return Failures.newResponse(failure);
     }
 
-    private static Response newReplay(IndexView view, Request request, Response.Builder recorded) {
+    private static Response newReplay(
+            IndexView view, Request request, Response.Builder recorded, ChangedTables tables) {
         return recorded.setReplayed(true)
-                .setUndone(recorded.hasReceipt() && CommittedTables.isUndone(view, request, recorded.getReceipt()))
+                .setUndone(
+                        recorded.hasReceipt() && CommittedTables.isUndone(view, request, recorded.getReceipt(), tables))
                 .build();
     }
 
@@ -138,8 +141,9 @@ public final class Deduplicator {
 
     private static Response newSupersededResponse(Request request, KeyEntry entry) {
         String message = "Idempotency key '" + request.getIdempotencyKey()
-                + "' was resolved, or another run of it was refused, after this run began: the fence is at log position "
-                + entry.getFencePosition() + ", and the request has " + request.getLogPosition();
+                + "' was resolved, or another run of it was refused, after this run may have begun: the fence is at log position "
+                + entry.getFencePosition()
+                + ". This run has no effect. Run the job again, without a resolve, which would stop its other runs";
         return Failures.newResponse(
                 Failures.newFailure(FailureCode.SUPERSEDED, message).setLogPosition(entry.getFencePosition()));
     }

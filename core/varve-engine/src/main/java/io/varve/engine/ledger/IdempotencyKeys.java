@@ -8,6 +8,7 @@ import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.ResultRecords;
 import io.varve.engine.state.StateFamily;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Request;
 
@@ -33,8 +34,16 @@ final class IdempotencyKeys {
 
     /** Returns whether the key was fenced after the run that sent {@code request} began, other than by {@code owner} itself. */
     static boolean isSuperseded(KeyEntry entry, Request request, String owner) {
-        return request.getLogPosition() < entry.getFencePosition()
-                && (owner.isEmpty() || !owner.equals(entry.getExemptOwner()));
+        return (request.getLogPosition() < entry.getFencePosition() || precedesFenceTime(entry, request))
+                && (owner.isEmpty() || !RequestId.isSameId(owner, entry.getExemptOwner()));
+    }
+
+    /** Covers a run that read its log position after the fence, although it began before it. */
+    private static boolean precedesFenceTime(KeyEntry entry, Request request) {
+        return request.hasRunStart()
+                && entry.hasFenceTimeUs()
+                && request.getRunStart().getKnownFencePosition() != entry.getFencePosition()
+                && request.getRunStart().getShardTimeUs() < entry.getFenceTimeUs();
     }
 
     /**
@@ -44,6 +53,7 @@ final class IdempotencyKeys {
     static long recordFence(Decision decision, String database, String key, String exemptOwner) {
         KeyEntry entry = KeyEntry.newBuilder()
                 .setFencePosition(decision.getLogPosition())
+                .setFenceTimeUs(decision.getShardTimeMicros())
                 .setExemptOwner(exemptOwner)
                 .build();
         ENTRIES.put(decision.getBatch(), encodeKey(database, key), entry);

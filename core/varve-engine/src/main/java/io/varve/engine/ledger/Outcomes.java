@@ -1,6 +1,9 @@
 package io.varve.engine.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.engine.catalog.Databases;
+import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
@@ -35,7 +38,20 @@ public final class Outcomes {
                 request,
                 request.getGetOutcome().getTransactionId(),
                 CallerClock.of(request, query.getWallTime()));
-        return describeOutcome(query.getView(), request, records, records.toReport());
+        OutcomeReport.Builder report = records.toReport();
+        String exemptOwner = records.keyEntry().getExemptOwner();
+        if (report.getState() == State.CANCELLED
+                && !exemptOwner.isEmpty()
+                && transactions.hasOpenTransaction(query.getView(), request.getDatabase(), exemptOwner)) {
+            report.setState(State.NOT_FOUND);
+        }
+        return describeOutcome(query.getView(), request, records, report);
+    }
+
+    /** Returns the id of the transaction in the recorded result of {@code requestId}, or an empty string. */
+    public static String findTransactionId(IndexView view, String database, String requestId) {
+        LedgerEntry entry = RequestLedger.findEntry(view, database, RequestId.parse(requestId));
+        return entry == null ? "" : entry.getResponse().getTransaction().getId();
     }
 
     /** Reports the commit if there is one. Otherwise ensures that no run that has begun so far can take effect. */
@@ -79,8 +95,7 @@ public final class Outcomes {
         return describeOutcome(view, request, records, report);
     }
 
-    private static Response describeOutcome(
-            IndexView view, Request request, Records records, OutcomeReport.Builder report) {
+    private Response describeOutcome(IndexView view, Request request, Records records, OutcomeReport.Builder report) {
         String database = request.getDatabase();
         if (report.getResponse().hasReceipt()) {
             CommitReceipt receipt = report.getResponse().getReceipt();
@@ -93,7 +108,9 @@ public final class Outcomes {
                 return Failures.newResponse(Failures.newFailure(FailureCode.REQUEST_ID_REUSED, message)
                         .setExistingCommit(receipt));
             }
-            report.getResponseBuilder().setUndone(CommittedTables.isUndone(view, request, receipt));
+            report.getResponseBuilder()
+                    .setUndone(CommittedTables.isUndone(
+                            view, request, receipt, getChangedTables(view, database, records)));
             report.setDatabaseDropped(
                     records.keyEntry().hasReceipt() && Databases.isDroppedSince(view, database, receipt.getVersion()));
         } else if (!report.hasResponse() && !Databases.hasEverExisted(view, database)) {
@@ -112,6 +129,16 @@ public final class Outcomes {
                 .build();
     }
 
+    private ChangedTables getChangedTables(IndexView view, String database, Records records) {
+        if (records.keyEntry().hasReceipt()) {
+            return records.keyEntry().getChangedTables();
+        }
+        return records.transaction().hasReceipt()
+                ? transactions.getChangedTables(
+                        view, database, records.transaction().getId())
+                : requireNonNull(records.ledgerEntry()).getChangedTables();
+    }
+
     private Records findRecords(IndexView view, Request request, String transactionId, CallerClock clock) {
         String database = request.getDatabase();
         String key = request.getIdempotencyKey();
@@ -120,12 +147,13 @@ public final class Outcomes {
         // The ledger entry under a transaction's id is that of its begin request, which says nothing about its commit.
         // A key is kept forever, so it settles a request whose id is below the horizon.
         if (id == null
-                || id.toString().equalsIgnoreCase(transaction.getId())
+                || RequestId.isSameId(request.getRequestId(), transaction.getId())
                 || isSettledByKey(view, database, key, id, clock)) {
             return new Records(key, IdempotencyKeys.getEntry(view, database, key), null, null, transaction);
         }
         LedgerEntry entry = RequestLedger.getEntry(view, database, id, clock);
-        if (entry != null && entry.getResponse().getTransaction().getOwner().equals(request.getRequestId())) {
+        if (entry != null
+                && RequestId.isSameId(entry.getResponse().getTransaction().getOwner(), request.getRequestId())) {
             // The id is that of a begin or resume request, and so names an owner of the transaction.
             Request unnamed = request.toBuilder().clearRequestId().build();
             return findRecords(
@@ -155,7 +183,12 @@ public final class Outcomes {
                 id.isEmpty() ? null : transactions.findTransaction(view, request.getDatabase(), id);
         if (transaction == null
                 && !transactionId.isEmpty()
-                && request.getIdempotencyKey().isEmpty()) {
+                && !isSettledByKey(
+                        view,
+                        request.getDatabase(),
+                        request.getIdempotencyKey(),
+                        RequestId.parse(transactionId),
+                        clock)) {
             RequestLedger.requireCovered(view, RequestId.parse(transactionId));
             RequestLedger.requireAfterRestore(view, request.getDatabase(), RequestId.parse(transactionId), clock);
         }

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.format.ReceiptRecord;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Requests;
@@ -14,7 +15,7 @@ import io.varve.protocol.v1.StageBatch;
 import io.varve.protocol.v1.TableChange;
 import java.util.Comparator;
 
-/** Digests of requests. Neither depends on how blocks were compressed, staged or uploaded. Part of the storage format. */
+/** Digests of requests. None depends on how blocks were compressed or uploaded. Part of the storage format. */
 public final class RequestDigests {
     private RequestDigests() {}
 
@@ -33,8 +34,21 @@ public final class RequestDigests {
         return request.getJob().hasSummary() ? digestJob(request) : digestFields(request);
     }
 
-    static boolean matchesRequest(ByteString stored, Request request) {
-        return matchesJob(stored, request) || matchesDigest(stored, digestFields(request));
+    /** Like {@link #digestRequest}, but equal for staged and unstaged blocks. Empty if the request needs no such digest. */
+    static ByteString digestCommit(Request request) {
+        // A committed key and a job's arguments are compared without regard to staging.
+        if (!request.hasCommit()
+                || request.getJob().hasSummary()
+                || !request.getIdempotencyKey().isEmpty()) {
+            return ByteString.EMPTY;
+        }
+        return hashFields(request, /* withBlockMetadata= */ false).concat(digestBlockMetadata(request));
+    }
+
+    static boolean matchesRequest(LedgerEntry entry, Request request) {
+        return matchesJob(entry.getRequestDigest(), request)
+                || matchesDigest(entry.getRequestDigest(), digestFields(request))
+                || matchesDigest(entry.getCommitDigest(), digestCommit(request));
     }
 
     /** Returns whether {@code request} was computed from the same inputs as the commit of {@code receipt}. */
@@ -49,7 +63,7 @@ public final class RequestDigests {
 
     /** Compares the block metadata suffix only if both digests have one. Those of store format 1 have none. */
     private static boolean matchesDigest(ByteString stored, ByteString computed) {
-        return !stored.isEmpty() && (stored.startsWith(computed) || computed.startsWith(stored));
+        return !stored.isEmpty() && !computed.isEmpty() && (stored.startsWith(computed) || computed.startsWith(stored));
     }
 
     private static ByteString digestJob(Request request) {
@@ -89,6 +103,11 @@ public final class RequestDigests {
     }
 
     private static ByteString digestFields(Request request) {
+        ByteString digest = hashFields(request, /* withBlockMetadata= */ true);
+        return request.getCommit().hasTransaction() ? digest.concat(digestBlockMetadata(request)) : digest;
+    }
+
+    private static ByteString hashFields(Request request, boolean withBlockMetadata) {
         HashStream128 stream = Hashing.murmur3_128().hashStream();
         stream.putInt(request.getOperationCase().getNumber()).putString(request.getIdempotencyKey());
         for (TableChange change : Requests.getChanges(request)) {
@@ -102,8 +121,11 @@ public final class RequestDigests {
                 stream.putByteArray(change.getInsertion().toByteArray())
                         .putByteArray(change.getNoInsertion().toByteArray());
             }
-            change.getAddedBlocksList()
-                    .forEach(block -> stream.putByteArray(block.getMetadata().toByteArray()));
+            if (withBlockMetadata) {
+                change.getAddedBlocksList()
+                        .forEach(
+                                block -> stream.putByteArray(block.getMetadata().toByteArray()));
+            }
         }
         if (request.hasCommit()) {
             Commit commit = request.getCommit();
@@ -115,7 +137,8 @@ public final class RequestDigests {
             stream.putByteArray(stage.getTransaction().toByteArray())
                     .putInt(stage.getBatch().getIndex());
         } else {
-            stream.putByteArray(request.toBuilder()
+            stream.putByteArray(clearMaxHorizon(request.toBuilder())
+                    .clearRunStart()
                     .clearRequestId()
                     .clearLogPosition()
                     .clearClientTimeMs()
@@ -126,8 +149,17 @@ public final class RequestDigests {
                     .build()
                     .toByteArray());
         }
-        ByteString digest = BlockCodec.encodeHash(stream.get());
-        return request.getCommit().hasTransaction() ? digest.concat(digestBlockMetadata(request)) : digest;
+        return BlockCodec.encodeHash(stream.get());
+    }
+
+    /** A repeated command has another estimate, or none. */
+    private static Request.Builder clearMaxHorizon(Request.Builder request) {
+        if (request.hasDropDatabase()) {
+            request.getDropDatabaseBuilder().clearMaxHorizon();
+        } else if (request.hasExpireVersions()) {
+            request.getExpireVersionsBuilder().clearMaxHorizon();
+        }
+        return request;
     }
 
     /** Adds nothing for a commit without offsets, whose digests therefore equal those of store format 1. */

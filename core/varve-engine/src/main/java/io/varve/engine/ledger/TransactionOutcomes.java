@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import io.varve.engine.format.ChangedTables;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.protocol.v1.TransactionDescriptor;
@@ -10,6 +11,12 @@ public interface TransactionOutcomes {
     /** Returns the transaction {@code id}, or null if it never began or has been forgotten. */
     @Nullable
     TransactionDescriptor findTransaction(IndexView view, String database, String id);
+
+    /** Returns the tables that the committed transaction {@code id} changed. There are none if release 0.3.0 committed it. */
+    ChangedTables getChangedTables(IndexView view, String database, String id);
+
+    /** Returns whether an open transaction of {@code database} has {@code owner}. */
+    boolean hasOpenTransaction(IndexView view, String database, String owner);
 
     /** Aborts the open transaction {@code id}. */
     void abortTransaction(Decision decision, String database, String id);

@@ -9,6 +9,7 @@ import io.varve.engine.catalog.Expiry;
 import io.varve.engine.catalog.History;
 import io.varve.engine.catalog.Offsets;
 import io.varve.engine.catalog.Policies;
+import io.varve.engine.catalog.Removals;
 import io.varve.engine.catalog.Restorer;
 import io.varve.engine.catalog.Tables;
 import io.varve.engine.catalog.Tags;
@@ -57,6 +58,7 @@ final class Operations {
     }
 
     private static Response executeMutation(Decision decision, Request request) {
+        Removals.checkTarget(decision, request);
         return switch (request.getOperationCase()) {
             case COMMIT ->
                 request.getCommit().hasTransaction()

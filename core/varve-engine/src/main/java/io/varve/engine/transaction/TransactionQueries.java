@@ -53,9 +53,12 @@ public final class TransactionQueries {
     public static Response listBatches(Query query, Request request) {
         query.requireWholeLog();
         ListBatches list = request.getListBatches();
-        TransactionKey key = new TransactionKey(request.getDatabase(), list.getTransactionId());
-        TransactionState.load(query.getView(), key, CallerClock.of(request, query.getWallTime()))
-                .requireOpen();
+        TransactionState transaction = TransactionState.load(
+                query.getView(),
+                new TransactionKey(request.getDatabase(), list.getTransactionId()),
+                CallerClock.of(request, query.getWallTime()));
+        transaction.requireOpen();
+        TransactionKey key = transaction.key;
         PageScan scan = new PageScan(
                 query,
                 Family.JOURNALS,

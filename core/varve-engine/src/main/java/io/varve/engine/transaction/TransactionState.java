@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.varve.engine.format.TransactionEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.ledger.Outcomes;
 import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
@@ -37,18 +38,26 @@ final class TransactionState {
         this.descriptor = ResultRecords.toMessage(stored.getTransaction()).toBuilder();
     }
 
-    static @Nullable TransactionState findOpen(IndexView view, TransactionKey key) {
-        TransactionEntry stored = OPEN.get(view, key.encodeKey());
-        return stored == null ? null : new TransactionState(key.database(), stored);
+    /** Accepts any spelling of the id. The result's {@link #key} has the stored one. */
+    static @Nullable TransactionState find(IndexView view, TransactionKey key) {
+        String canonicalId = RequestId.parse(key.id()).toString();
+        TransactionState transaction = findExact(view, key.database(), key.id());
+        if (transaction == null && !canonicalId.equals(key.id())) {
+            transaction = findExact(view, key.database(), canonicalId);
+        }
+        if (transaction != null) {
+            return transaction;
+        }
+        // Release 0.3.0 stored the spelling of the begin request.
+        String storedId = Outcomes.findTransactionId(view, key.database(), canonicalId);
+        return RequestId.isSameId(storedId, canonicalId) ? findExact(view, key.database(), storedId) : null;
     }
 
-    static @Nullable TransactionState find(IndexView view, TransactionKey key) {
-        TransactionState open = findOpen(view, key);
-        if (open != null) {
-            return open;
-        }
-        TransactionEntry closed = CLOSED.get(view, key.encodeKey());
-        return closed == null ? null : new TransactionState(key.database(), closed);
+    private static @Nullable TransactionState findExact(IndexView view, String database, String id) {
+        byte[] key = new TransactionKey(database, id).encodeKey();
+        TransactionEntry open = OPEN.get(view, key);
+        TransactionEntry stored = open == null ? CLOSED.get(view, key) : open;
+        return stored == null ? null : new TransactionState(database, stored);
     }
 
     /** Returns an open or closed transaction. Only one below the ledger horizon can have been forgotten (R13). */
@@ -105,9 +114,13 @@ final class TransactionState {
         }
     }
 
+    boolean hasOwner(String owner) {
+        return RequestId.isSameId(descriptor.getOwner(), owner);
+    }
+
     void requireOwner(String owner) {
         requireOpen();
-        if (!descriptor.getOwner().equals(owner)) {
+        if (!hasOwner(owner)) {
             throw newRefusal(
                     FailureCode.TRANSACTION_FENCED, "has the owner " + descriptor.getOwner() + ", not " + owner);
         }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.SteppedCommitter;
+import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.JournalEntry;
 import io.varve.engine.format.TransactionEntry;
 import io.varve.engine.index.IndexView;
@@ -11,11 +12,15 @@ import io.varve.engine.ledger.CommittedTables;
 import io.varve.engine.ledger.RequestDigests;
 import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
 import io.varve.engine.state.JournalRecords;
 import io.varve.engine.state.ResultRecords;
+import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.StageBatch;
@@ -30,9 +35,10 @@ public final class Transactions {
     /** Opens a transaction named by the request id. The ledger executes an id once, so no name is reused (R13). */
     public static Response beginTransaction(Decision decision, Request request) {
         int requestedMillis = request.getBeginTransaction().getLeaseMs();
+        String id = RequestId.parse(request.getRequestId()).toString();
         TransactionDescriptor.Builder descriptor = TransactionDescriptor.newBuilder()
-                .setId(request.getRequestId())
-                .setOwner(request.getRequestId())
+                .setId(id)
+                .setOwner(id)
                 .setState(TransactionDescriptor.State.OPEN)
                 .setBaseVersion(Databases.getDatabase(decision.getView(), request.getDatabase())
                         .getVersion())
@@ -112,10 +118,21 @@ public final class Transactions {
                 && request.getIdempotencyKey().isEmpty()) {
             return Response.newBuilder()
                     .setReplayed(true)
-                    .setUndone(
-                            CommittedTables.isUndone(decision.getView(), request, transaction.descriptor.getReceipt()))
+                    .setUndone(CommittedTables.isUndone(
+                            decision.getView(),
+                            request,
+                            transaction.descriptor.getReceipt(),
+                            transaction.entry.getChangedTables()))
                     .setReceipt(transaction.descriptor.getReceipt())
                     .build();
+        }
+        if (request.getJob().getRetriesConflicts() && isOutdated(transaction, commit)) {
+            // A recorded refusal would answer the job's next attempt, which has the same request id.
+            throw new FailureException(Failures.newFailure(
+                            FailureCode.TRANSACTION_FENCED,
+                            "Transaction " + transaction.key.id() + " has changed since the commit with sequence "
+                                    + commit.getTransaction().getSequence())
+                    .setOutcomeClass(OutcomeClass.NOT_ADMITTED));
         }
         transaction.requireUnfenced(commit.getTransaction());
         if (commit.getBatchCount() != transaction.descriptor.getBatchCount()) {
@@ -131,17 +148,27 @@ public final class Transactions {
                 firstIndex -> Journals.scanEntries(decision.getView(), transaction.key, firstIndex));
         transaction.descriptor.setReceipt(response.getReceipt());
         transaction.entry.setContentDigest(RequestDigests.digestContent(request));
+        UndoneCommits.findChangedTables(request, response.getReceipt()).ifPresent(transaction.entry::setChangedTables);
         transaction.closeAs(decision, TransactionDescriptor.State.COMMITTED);
         return response;
+    }
+
+    /** Returns whether the owner has rolled back or staged more batches since it sent {@code commit}. */
+    private static boolean isOutdated(TransactionState transaction, Commit commit) {
+        return transaction.isOpen()
+                && transaction.hasOwner(commit.getTransaction().getOwner())
+                && (commit.getTransaction().getSequence() < transaction.descriptor.getMinSequence()
+                        || commit.getBatchCount() < transaction.descriptor.getBatchCount());
     }
 
     /** Ensures that no earlier attempt commits the transaction after its owner was told of the refusal of {@code request}. */
     public static void fenceCommitAttempts(Decision decision, Request request) {
         TransactionHandle handle = request.getCommit().getTransaction();
-        TransactionState transaction = TransactionState.findOpen(
-                decision.getView(), new TransactionKey(request.getDatabase(), handle.getId()));
+        TransactionState transaction =
+                TransactionState.find(decision.getView(), new TransactionKey(request.getDatabase(), handle.getId()));
         if (transaction != null
-                && transaction.descriptor.getOwner().equals(handle.getOwner())
+                && transaction.isOpen()
+                && transaction.hasOwner(handle.getOwner())
                 && handle.getSequence() >= transaction.descriptor.getMinSequence()) {
             transaction.descriptor.setMinSequence(handle.getSequence() + 1L);
             transaction.writeEntry(decision);

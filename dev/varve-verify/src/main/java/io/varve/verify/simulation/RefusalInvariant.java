@@ -22,15 +22,16 @@ final class RefusalInvariant {
 
     RequestHandler observeHandler(RequestHandler handler) {
         return request -> {
-            // A key or a transaction can also replay the result of another request.
-            if (!request.hasCommit()
-                    || request.getCommit().hasTransaction()
-                    || !request.getIdempotencyKey().isEmpty()) {
+            if (!request.hasCommit()) {
                 return handler.handle(request);
             }
             unrefusedDeliveries.add(request.getRequestId());
             CompletableFuture<Response> reply = handler.handle(request);
-            reply.thenAccept(response -> checkResponse(request.getRequestId(), response));
+            // A key or a transaction can also replay the result of another request.
+            if (!request.getCommit().hasTransaction()
+                    && request.getIdempotencyKey().isEmpty()) {
+                reply.thenAccept(response -> checkResponse(request.getRequestId(), response));
+            }
             return reply;
         };
     }

@@ -221,10 +221,6 @@ class JobOutcomeTest extends ScenarioTestBase {
         return await(database.getOutcomeAsync(identity)).state();
     }
 
-    private RequestId generateId() {
-        return RequestId.generate(worker.getEnvironment().currentTimeMillis(), environment.getRandom());
-    }
-
     private static RequestIdentity toIdentity(String id) {
         return RequestIdentity.ofRequestId(RequestId.parse(id));
     }

@@ -20,6 +20,8 @@ public final class MutationDetector {
             IdentityScenarioTest.class,
             ZoneOwnershipTest.class,
             JobOutcomeTest.class,
+            FinalOutcomeTest.class,
+            DelayedRemovalTest.class,
             RetentionScenarioTest.class);
 
     private MutationDetector() {}

@@ -11,8 +11,11 @@ import io.varve.client.TransactionOptions;
 import io.varve.client.VarveClient;
 import io.varve.engine.index.IndexOptions;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import io.varve.server.NodeOptions;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
@@ -230,6 +233,20 @@ abstract class ScenarioTestBase implements Scenario {
         } catch (CompletionException e) {
             throw (RuntimeException) Futures.unwrapCause(e);
         }
+    }
+
+    RequestId generateId() {
+        return RequestId.generate(worker.getEnvironment().currentTimeMillis(), environment.getRandom());
+    }
+
+    /** Sends {@code request} once from the worker, as a caller without the client library does. */
+    CompletableFuture<Response> sendRequest(Request.Builder request) {
+        return cluster.getNetwork()
+                .connect(worker)
+                .send(
+                        findLeader().getAddress(),
+                        request.setDatabase(DATABASE).build(),
+                        Duration.ofMinutes(1).toNanos());
     }
 
     boolean containsText(String key, String text) {

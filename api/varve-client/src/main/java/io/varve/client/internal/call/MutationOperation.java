@@ -8,9 +8,11 @@ import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.client.internal.outcome.OutcomeClassifier.Attempts;
 import io.varve.client.internal.outcome.OutcomeClassifier.Verdict;
 import io.varve.protocol.Failures;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
@@ -20,7 +22,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps of any mutation: get the log position if it has a key (R10), send it, and resolve its identity if a plain error
+ * The steps of any mutation: get the log position if it has a key (R10) or is a removal (R19),
+ * send it, and resolve its identity if a plain error
  * needs that (R11). In the final response, the outcome class covers the whole call and not just one attempt.
  */
 public final class MutationOperation implements Operation, Waiter {
@@ -54,16 +57,16 @@ public final class MutationOperation implements Operation, Waiter {
      * Starts the call.
      *
      * @param localFailure the reason, if any, why the request must not be sent
-     * @param hasLogPosition whether the request has the log position from the start of its job
+     * @param origin null if the request has the log position from the start of its job
      */
-    void start(@Nullable Response localFailure, boolean hasLogPosition) {
+    void start(@Nullable Response localFailure, @Nullable RunOrigin origin) {
         if (localFailure != null) {
             handleResponse(localFailure, Attempts.NONE);
-        } else if (hasKey && !hasLogPosition) {
+        } else if (origin != null && (hasKey || Requests.isRemoval(request))) {
             startDeadlineTimer();
             operations
                     .fetchLogPosition(request.getDatabase(), request.getIdempotencyKey())
-                    .thenAccept(this::handleLogPosition);
+                    .thenAccept(position -> handleLogPosition(position, origin));
         } else if (context.router().hasConnected()) {
             sendMutation();
         } else {
@@ -109,14 +112,19 @@ public final class MutationOperation implements Operation, Waiter {
         }
     }
 
-    private void handleLogPosition(Response position) {
+    private void handleLogPosition(Response position, RunOrigin origin) {
         if (position.hasFailure()) {
-            complete(OutcomeClassifier.reportUncertain(position.getFailure()));
+            handleResponse(
+                    Failures.newResponse(position.getFailure().toBuilder().setOutcomeClass(OutcomeClass.NOT_ADMITTED)),
+                    Attempts.NONE);
             return;
         }
-        request = request.toBuilder()
-                .setLogPosition(position.getLogStatus().getLogPosition())
-                .build();
+        Request.Builder positioned =
+                request.toBuilder().setLogPosition(position.getLogStatus().getLogPosition());
+        if (hasKey) {
+            operations.computeRunStart(origin, position.getLogStatus()).ifPresent(positioned::setRunStart);
+        }
+        request = positioned.build();
         sendMutation();
     }
 
@@ -128,23 +136,29 @@ public final class MutationOperation implements Operation, Waiter {
             case RETRYABLE_CONFLICT ->
                 complete(Failures.newResponse(
                         lastResponse.getFailure().toBuilder().setLogPosition(request.getLogPosition())));
-            case UNRESOLVED -> resolveIdentity(lastResponse, RetryLoop::start);
-            case SHED -> resolveIdentity(lastResponse, operations::startShedResolve);
+            case UNRESOLVED -> resolveIdentity(lastResponse, attempts, RetryLoop::start);
+            case SHED -> resolveIdentity(lastResponse, attempts, operations::startShedResolve);
             case UNCERTAIN -> complete(OutcomeClassifier.reportUncertain(lastResponse.getFailure()));
         }
     }
 
-    private void resolveIdentity(Response rejection, Consumer<RetryLoop> starter) {
+    private void resolveIdentity(Response rejection, Attempts sentAttempts, Consumer<RetryLoop> starter) {
+        // A node of another release may have accepted an attempt, which an exemption would let commit.
+        boolean hasPendingAttempt =
+                sentAttempts == Attempts.UNCERTAIN && rejection.getFailure().getOutcomeClass() == OutcomeClass.INVALID;
         // With a key, a new id leaves the caller's id usable for a corrected request.
-        Request resolve = Request.newBuilder()
+        Request.Builder builder = Request.newBuilder()
                 .setClientTimeMs(context.environment().currentTimeMillis())
                 .setDatabase(request.getDatabase())
                 .setRequestId(hasKey ? operations.generateRequestId() : request.getRequestId())
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setLogPosition(request.getLogPosition())
                 .setResolve(Resolve.newBuilder()
-                        .setExemptOwner(request.getCommit().getTransaction().getOwner()))
-                .build();
+                        .setExemptOwner(
+                                hasPendingAttempt
+                                        ? ""
+                                        : request.getCommit().getTransaction().getOwner()));
+        Request resolve = (request.hasRunStart() ? builder.setRunStart(request.getRunStart()) : builder).build();
         if (OperationFactory.findViolation(resolve) != null) {
             // No commit can exist under an invalid database name.
             complete(rejection);
@@ -194,9 +208,10 @@ public final class MutationOperation implements Operation, Waiter {
             currentStep = step;
             reason = abortReason;
         }
-        step.getResponse()
-                .thenAccept(result -> handler.accept(
-                        result, step.hasUncertainAttempt() ? Attempts.UNCERTAIN : Attempts.NOT_ADMITTED));
+        step.getResponse().thenAccept(result -> {
+            operations.getStartingRuns().recordFence(stepRequest, result);
+            handler.accept(result, step.hasUncertainAttempt() ? Attempts.UNCERTAIN : Attempts.NOT_ADMITTED);
+        });
         if (reason != null) {
             step.abort(reason);
         } else {

@@ -15,10 +15,13 @@ import io.varve.protocol.runtime.ConcurrencyLimiter;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RunStart;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -74,25 +77,40 @@ public final class OperationFactory {
     /** {@code localFailure} is the caller's reason, if any, why the request must not be sent. */
     public MutationOperation startMutation(Request.Builder builder, @Nullable Response localFailure) {
         // A fence does not supersede a resolve, so that needs no log position.
-        return startMutation(builder, localFailure, !builder.getRequestId().isEmpty(), builder.hasResolve());
+        return startMutation(
+                builder,
+                localFailure,
+                !builder.getRequestId().isEmpty(),
+                builder.hasResolve() ? null : beginRun(builder.getDatabase(), builder.getIdempotencyKey()));
     }
 
     /**
      * Starts a mutation, and gives {@code builder} a new request id if it has none.
      *
      * @param hasCallerId whether an earlier call may have sent the request id
-     * @param hasLogPosition whether {@code builder} has the log position from the start of its job (R10)
+     * @param origin null if {@code builder} has the log position from the start of its job (R10)
      */
     public MutationOperation startMutation(
-            Request.Builder builder, @Nullable Response localFailure, boolean hasCallerId, boolean hasLogPosition) {
+            Request.Builder builder, @Nullable Response localFailure, boolean hasCallerId, @Nullable RunOrigin origin) {
         // R8: a restored cluster needs this clock's lead to date the id.
         Request request = (builder.getRequestId().isEmpty() ? builder.setRequestId(generateRequestId()) : builder)
                 .setClientTimeMs(context.environment().currentTimeMillis())
                 .build();
         MutationOperation operation = new MutationOperation(this, context, request, hasCallerId);
-        operation.start(
-                localFailure == null ? admitCall(request, operation.getResponse()) : localFailure, hasLogPosition);
+        operation.start(localFailure == null ? admitCall(request, operation.getResponse()) : localFailure, origin);
         return operation;
+    }
+
+    /** Returns the origin of a run that begins now. {@code idempotencyKey} may be empty. */
+    public RunOrigin beginRun(String database, String idempotencyKey) {
+        return new RunOrigin(
+                context.environment().nanoTime(),
+                idempotencyKey.isEmpty() ? 0 : startingRuns.getKnownFence(database, idempotencyKey));
+    }
+
+    /** Converts {@code origin} to the clock of the shard that has sent {@code status}. */
+    public Optional<RunStart> computeRunStart(RunOrigin origin, LogStatus status) {
+        return origin.computeStart(status, context.environment().nanoTime());
     }
 
     public String generateRequestId() {

@@ -1,21 +1,30 @@
 package io.varve.client.internal.call;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The keyed runs of one client that wait for their log position. A fence cannot stop them, because they may read a later
- * position, so the client's own resolve does (R10). Thread-safe.
+ * Orders the keyed runs of one client and the fences that it causes or learns of, without a clock (R10). Thread-safe.
  */
 public final class StartingRuns {
+    private static final int MAX_KNOWN_FENCE_COUNT = 10_000;
+
     private record JobName(String database, String idempotencyKey) {}
+
+    private final Map<JobName, Long> knownFences = CacheBuilder.newBuilder()
+            .maximumSize(MAX_KNOWN_FENCE_COUNT)
+            .<JobName, Long>build()
+            .asMap();
 
     @GuardedBy("this")
     private final SetMultimap<JobName, CompletableFuture<Response>> positionReads = LinkedHashMultimap.create();
@@ -41,6 +50,20 @@ public final class StartingRuns {
         reads.forEach(read -> read.complete(Failures.newResponse(
                 FailureCode.SUPERSEDED,
                 "Idempotency key '" + idempotencyKey + "' was resolved while this run waited for the cluster")));
+    }
+
+    /** Remembers the fence that {@code response} reports for the key of {@code request}, if there is one. */
+    void recordFence(Request request, Response response) {
+        long position = Math.max(
+                response.getFailure().getLogPosition(), response.getOutcome().getLogPosition());
+        if (position > 0 && !request.getIdempotencyKey().isEmpty()) {
+            knownFences.merge(new JobName(request.getDatabase(), request.getIdempotencyKey()), position, Math::max);
+        }
+    }
+
+    /** Returns the position of the last recorded fence, or zero. */
+    long getKnownFence(String database, String idempotencyKey) {
+        return knownFences.getOrDefault(new JobName(database, idempotencyKey), 0L);
     }
 
     private synchronized void removeRead(JobName name, CompletableFuture<Response> read) {

@@ -7,11 +7,27 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of several requests knows about the effect of its own attempts and of the job's other runs. Thread-safe. */
 public final class RunOutcome {
+    /**
+     * Which refusals of an attempt also hold for the earlier attempts of its run.
+     *
+     * @param sharesId whether all of them have its request id
+     * @param fencesSequence whether it commits a transaction, under an id without a refusal to replay
+     */
+    public record Attempt(boolean hasTransaction, boolean sharesId, boolean fencesSequence) {
+        boolean coversEarlierAttempts(Failure refusal) {
+            // No leader decides an invalid commit, and the resolve of its key exempts the transaction's owner.
+            return !(hasTransaction && refusal.getCode() == FailureCode.INVALID_ARGUMENT)
+                    && (sharesId || fencesSequence);
+        }
+    }
+
     private final boolean hasKey;
     private final boolean isIdSaved;
 
@@ -21,7 +37,7 @@ public final class RunOutcome {
     private boolean isCommitOwn;
     private boolean hasSuccessfulAttempt;
     private boolean isFenced;
-    private int attemptCount;
+    private final Set<String> requestIds = new HashSet<>();
     private int pendingAttemptCount;
     private boolean hasUncertainAttempt;
     private boolean hasUnrecordedAttempt;
@@ -53,7 +69,7 @@ public final class RunOutcome {
 
     /** Returns whether the run has made no attempt and found no commit. */
     public synchronized boolean isUnused() {
-        return attemptCount == 0 && commit == null;
+        return requestIds.isEmpty() && commit == null;
     }
 
     /** Returns whether the job's request id may have reached a leader before the next attempt. */
@@ -75,14 +91,16 @@ public final class RunOutcome {
         recordExistingCommit(lookup);
     }
 
-    public synchronized void beginAttempt() {
+    /** An empty {@code requestId} stands for a new one. */
+    public synchronized Attempt beginAttempt(String requestId, boolean hasTransaction) {
         isFenced = false;
-        attemptCount++;
         pendingAttemptCount++;
+        boolean isNewId = requestIds.add(requestId) || requestId.isEmpty();
+        return new Attempt(hasTransaction, !requestId.isEmpty() && requestIds.size() == 1, hasTransaction && isNewId);
     }
 
     /** Returns {@code response} with an outcome class that also covers the earlier attempts. */
-    public synchronized Response recordAttempt(Response response) {
+    public synchronized Response recordAttempt(Attempt attempt, Response response) {
         pendingAttemptCount--;
         Failure failure = response.getFailure();
         if (!response.hasFailure()) {
@@ -95,10 +113,11 @@ public final class RunOutcome {
         } else {
             switch (failure.getOutcomeClass()) {
                 case UNCERTAIN, UNRECOGNIZED -> hasUncertainAttempt = true;
-                // A refusal also covers the earlier attempts, through their request id or transaction sequence.
                 case REFUSED -> {
-                    hasUncertainAttempt = false;
-                    recordFence();
+                    if (attempt.coversEarlierAttempts(failure) || !(hasUncertainAttempt || hasUnrecordedAttempt)) {
+                        hasUncertainAttempt = false;
+                        recordFence();
+                    }
                 }
                 // Another run of a job that has read the database may have computed a valid request.
                 case INVALID -> isFenced = !hasLookup || hasKey;
@@ -142,6 +161,13 @@ public final class RunOutcome {
             recordFence();
         }
         return Failures.newResponse(result);
+    }
+
+    /** Like {@link #recordResolution}, for a lookup. Its result is a plain error if the job has not committed so far. */
+    public synchronized Response recordFailureLookup(Failure failure, Response lookup) {
+        boolean isAbsent = lookup.getOutcome().getState() == OutcomeReport.State.NOT_FOUND
+                || Failures.hasCode(lookup, FailureCode.DATABASE_NOT_FOUND);
+        return isAbsent ? OutcomeClassifier.reportRefused(failure) : recordResolution(failure, lookup);
     }
 
     /** Returns what {@code failure} means for the job if the run ends now, without a resolve. */

@@ -1,0 +1,71 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.varve.client.ExpiryRule;
+import io.varve.client.VarveClient;
+import io.varve.client.VersionConflictException;
+import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.testkit.MessageFault;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** A removal that arrives late leaves a database alone that was created after its call began (R19). */
+class DelayedRemovalTest extends ScenarioTestBase {
+    private final VarveClient operator = newClient("operator").build();
+
+    @Test
+    void delayedDropSparesNewDatabase() {
+        VarveClient client = cluster.newClient(worker, 0).build();
+        CompletableFuture<?> call = recreateDuring(() -> client.dropDatabaseAsync(DATABASE));
+        assertThrows(VersionConflictException.class, () -> await(call));
+    }
+
+    @Test
+    void delayedExpirySparesNewDatabase() {
+        CompletableFuture<?> call = recreateDuring(() -> database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
+        assertThrows(VersionConflictException.class, () -> await(call));
+    }
+
+    @Test
+    void delayedTagDeletionSparesNewDatabase() {
+        CompletableFuture<?> call = recreateDuring(() -> database.deleteTagAsync("audit"));
+        await(operator.getDatabase(DATABASE).createTagAsync("audit", 1));
+        assertThrows(VersionConflictException.class, () -> await(call));
+    }
+
+    @Test
+    void delayedDropWithoutLogPositionSparesNewDatabase() {
+        assertThat(await(recreateDuring(this::sendDrop)).getFailure().getCode())
+                .isEqualTo(FailureCode.VERSION_CONFLICT);
+        assertThat(readTable()).containsExactly("new");
+        assertThat(await(sendDrop()).hasReceipt()).isTrue();
+    }
+
+    private CompletableFuture<Response> sendDrop() {
+        return sendRequest(Request.newBuilder()
+                .setRequestId(generateId().toString())
+                .setDropDatabase(DropDatabase.getDefaultInstance()));
+    }
+
+    /** Drops and creates the database while the network delays {@code removal}. */
+    private <T> CompletableFuture<T> recreateDuring(Supplier<CompletableFuture<T>> removal) {
+        messageFaults.addRule(
+                MessageFault.DELAY,
+                () -> Duration.ofSeconds(5),
+                message -> message.source().equals(worker.getAddress())
+                        && !message.request().getRequestId().isEmpty());
+        CompletableFuture<T> call = removal.get();
+        runSeconds(1);
+        await(operator.dropDatabaseAsync(DATABASE));
+        await(operator.createDatabaseAsync(DATABASE));
+        await(newCommit(operator.getDatabase(DATABASE), "new").commitAsync());
+        return call;
+    }
+}
