@@ -57,6 +57,14 @@ class HttpExamplesTest {
     }
 
     @Test
+    void curlCommitsAfterRefusal() throws IOException {
+        Path file = Files.writeString(directory.resolve("refused"), "content");
+        runProgram(CURL_EXAMPLE, url, "late", "events", "job", file).assertExitCode(4);
+        createDatabase("late");
+        runProgram(CURL_EXAMPLE, url, "late", "events", "job", file).assertExitCode(0);
+    }
+
+    @Test
     void httpEnforcesTokens() throws IOException {
         Path token = cluster.createToken("tenant", "read", "--database=tenant");
         Path config = Files.writeString(directory.resolve("curlrc"), "user = browser:" + Files.readString(token));

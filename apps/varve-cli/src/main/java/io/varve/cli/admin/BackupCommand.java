@@ -52,13 +52,8 @@ public final class BackupCommand {
                             EVENT_LOOP_COUNT,
                             Runtime.getRuntime().availableProcessors())) {
                 BackupProgress progress = new BackupProgress(progressBar::addBytes);
-                report = transfer.apply(environment, progress)
-                        .whenComplete((result, error) -> {
-                            if (progress.mayHaveEffect()) {
-                                getInvocation().recordEffect();
-                            }
-                        })
-                        .join();
+                report = getInvocation()
+                        .awaitChange(() -> transfer.apply(environment, progress), progress::mayHaveEffect);
             } catch (CompletionException e) {
                 // An uncertain outcome keeps its exit code.
                 Throwables.throwIfInstanceOf(Futures.unwrapCause(e), UncertainOutcomeException.class);

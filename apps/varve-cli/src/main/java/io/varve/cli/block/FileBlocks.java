@@ -3,6 +3,7 @@ package io.varve.cli.block;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
+import io.varve.cli.command.BlockingInput;
 import io.varve.cli.command.ProgressBar;
 import java.io.BufferedInputStream;
 import java.io.File;
@@ -50,20 +51,32 @@ final class FileBlocks extends AbstractIterator<byte[]> {
         while (!remainingFiles.isEmpty()) {
             String file = remainingFiles.element();
             try {
-                if (input == null) {
-                    input = new BufferedInputStream(file.equals(STDIN) ? System.in : new FileInputStream(file));
-                }
-                byte[] content = input.readNBytes(BLOCK_BYTES);
+                byte[] content = BlockingInput.readInterruptibly(() -> readBlock(file));
                 if (content.length > 0) {
                     return content;
                 }
-                input.close();
+
             } catch (IOException e) {
                 throw new IllegalArgumentException("Cannot read --add " + file + ": " + e.getMessage(), e);
             }
-            input = null;
             remainingFiles.remove();
         }
+        if (totalBytes == ProgressBar.UNKNOWN_TOTAL) {
+            BlockingInput.awaitPendingSignal();
+        }
         return endOfData();
+    }
+
+    /** Returns an empty block, and closes {@code file}, at its end. */
+    private byte[] readBlock(String file) throws IOException {
+        if (input == null) {
+            input = new BufferedInputStream(file.equals(STDIN) ? System.in : new FileInputStream(file));
+        }
+        byte[] content = input.readNBytes(BLOCK_BYTES);
+        if (content.length == 0) {
+            input.close();
+            input = null;
+        }
+        return content;
     }
 }

@@ -8,7 +8,9 @@ import io.varve.cli.output.TerminalText;
 import io.varve.client.Job;
 import io.varve.client.ReleaseEstimate;
 import java.io.Console;
+import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
@@ -33,8 +35,10 @@ public final class ConfirmationOptions {
                 "Confirmation requires a terminal; pass --yes, or --dry-run to see the effect");
     }
 
-    /** Returns the estimate for a dry run. Otherwise runs {@code mutation}, after a prompt if there is a terminal. */
-    public Fields runConfirmed(Job job, Supplier<ReleaseEstimate> estimator, Supplier<Fields> mutation) {
+    /** Returns the estimate for a dry run. Otherwise runs {@code mutation}, with the estimate that a prompt showed, if any. */
+    public Fields runConfirmed(
+            Job job, Supplier<ReleaseEstimate> estimator, Function<Optional<ReleaseEstimate>, Fields> mutation)
+            throws IOException {
         if (isDryRun) {
             ReleaseEstimate estimate = estimator.get();
             return new Fields()
@@ -49,16 +53,17 @@ public final class ConfirmationOptions {
         // A replay removes nothing, and its database may be gone.
         if (!isConfirmed && console.isPresent() && job.beginRun().isEmpty()) {
             ReleaseEstimate estimate = estimator.get();
-            String answer = console.get()
+            String answer = BlockingInput.readInterruptibly(() -> console.get()
                     .readLine(
                             "Permanently remove %d versions and %d blocks (%,d bytes) of database '%s'? [y/N] ",
                             estimate.versionCount(),
                             estimate.blockCount(),
                             estimate.storedBytes(),
-                            TerminalText.escapeLines(job.getDatabase().getName()));
+                            TerminalText.escapeLines(job.getDatabase().getName())));
             checkState(answer != null && answer.strip().matches("(?i)y|yes"), "Not confirmed; nothing was removed");
+            return mutation.apply(Optional.of(estimate));
         }
-        return mutation.get();
+        return mutation.apply(Optional.empty());
     }
 
     private static Optional<Console> findConsole() {

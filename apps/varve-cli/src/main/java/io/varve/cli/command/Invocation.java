@@ -8,6 +8,11 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The streams of one run of a command, and the state that decides how a failure or a signal ends it. */
@@ -17,15 +22,18 @@ public final class Invocation {
         Invocation getInvocation();
     }
 
+    static final String SIGNAL_MESSAGE = "The command was interrupted by a signal";
+
     private final CountingOutputStream stdout;
     private final PrintWriter stderr;
     private OutputFormat format = OutputFormat.TABLE;
     private boolean isInterruptible;
-    private boolean isExiting;
+    private boolean hasSignal;
     private volatile @Nullable SentMutation sentMutation;
     private volatile @Nullable SentMutation earlierMutation;
     private volatile @Nullable Path changedFile;
     private volatile boolean hasEffect;
+    private volatile boolean hasPendingChange;
 
     public Invocation(OutputStream stdout, OutputStream stderr) {
         this.stdout = new CountingOutputStream(stdout);
@@ -39,23 +47,62 @@ public final class Invocation {
 
     /** From now on, SIGINT and SIGTERM interrupt the command, which then cleans up and selects the exit code. */
     public synchronized void enableInterrupts() {
-        if (isExiting) {
-            throw new CancellationException("The process is exiting because of a signal");
+        if (hasSignal) {
+            throw new CancellationException(SIGNAL_MESSAGE);
         }
         isInterruptible = true;
     }
 
-    /** Returns whether the command takes interrupts. If not, it can no longer send a mutation. */
+    /** Returns whether the command takes interrupts. It starts no attempt afterwards, so proof of no effect stays valid. */
     synchronized boolean recordSignal() {
-        isExiting = !isInterruptible;
+        hasSignal = true;
+        SentMutation current = sentMutation;
+        if (current != null) {
+            current.job().abortAttempts(SIGNAL_MESSAGE);
+        }
         return isInterruptible;
     }
 
     /** Must precede the first send. Any later failure without proof of no effect is an uncertain outcome (P3). */
-    public void recordMutation(SentMutation mutation) {
+    public synchronized void recordMutation(SentMutation mutation) {
         earlierMutation = findEffectiveMutation();
         sentMutation = mutation;
         enableInterrupts();
+    }
+
+    /** Runs a {@code change} that is not a job, and whose exception states its outcome. Until it ends, that is uncertain. */
+    public void runChange(Runnable change) {
+        hasPendingChange = true;
+        try {
+            enableInterrupts();
+            change.run();
+            recordEffect();
+        } finally {
+            hasPendingChange = false;
+        }
+    }
+
+    /** Like {@link CompletableFuture#join} for {@code change}. It continues after a signal, so its outcome is then uncertain. */
+    public <T> T awaitChange(Supplier<CompletableFuture<T>> change, BooleanSupplier mayHaveEffect) {
+        hasPendingChange = true;
+        enableInterrupts();
+        CompletableFuture<T> result = CompletableFuture.completedFuture(change)
+                .thenCompose(Supplier::get)
+                .whenComplete((value, error) -> {
+                    if (mayHaveEffect.getAsBoolean()) {
+                        recordEffect();
+                    }
+                    hasPendingChange = false;
+                });
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        } catch (InterruptedException e) {
+            recordEffect();
+            throw new CancellationException(
+                    SIGNAL_MESSAGE + ", and may have changed its destination; run it again to resume");
+        }
     }
 
     /** Records that the last mutation failed because of its arguments, which says nothing about its job. */
@@ -87,7 +134,7 @@ public final class Invocation {
 
     /** Returns the exit code of a failure that has no classification. */
     int getFailureExitCode() {
-        return findEffectiveMutation() == null && changedFile == null && !hasEffect
+        return !hasPendingChange && findEffectiveMutation() == null && changedFile == null && !hasEffect
                 ? ExitCodes.FAILED
                 : ExitCodes.UNCERTAIN_OUTCOME;
     }

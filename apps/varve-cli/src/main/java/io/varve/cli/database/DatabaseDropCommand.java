@@ -4,6 +4,7 @@ import io.varve.cli.command.ConfirmationOptions;
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
 import io.varve.client.Job;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,9 +34,14 @@ final class DatabaseDropCommand extends MutationCommand {
     }
 
     @Override
-    protected Fields runMutation(Job job) {
+    protected Fields runMutation(Job job) throws IOException {
         confirmation.requireConfirmation();
         return confirmation.runConfirmed(
-                job, job.getDatabase()::estimateDrop, () -> describeCommit(job.dropDatabase(isForced)));
+                job,
+                job.getDatabase()::estimateDrop,
+                confirmed -> describeCommit(
+                        confirmed.isPresent()
+                                ? job.dropDatabase(isForced, confirmed.get())
+                                : job.dropDatabase(isForced)));
     }
 }

@@ -9,6 +9,7 @@ import io.varve.cli.output.Fields;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Job;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -52,7 +53,7 @@ public final class ExpireCommand extends MutationCommand {
     }
 
     @Override
-    protected Fields runMutation(Job job) {
+    protected Fields runMutation(Job job) throws IOException {
         checkArgument(
                 Stream.of(beforeVersion, keptVersionCount, minAge)
                                 .filter(Objects::nonNull)
@@ -65,7 +66,11 @@ public final class ExpireCommand extends MutationCommand {
         return confirmation.runConfirmed(
                 job,
                 () -> database.estimateExpiry(rule),
-                () -> new Fields().add("horizon", database.expireVersions(rule)));
+                confirmed -> new Fields()
+                        .add(
+                                "horizon",
+                                database.expireVersions(
+                                        confirmed.map(rule::limitTo).orElse(rule))));
     }
 
     private ExpiryRule createRule() {

@@ -49,9 +49,7 @@ public final class PolicyCommand {
             checkArgument((databaseName == null) != (prefix == null), "Expected either DB or --database-prefix");
             String name = requireNonNull(prefix == null ? databaseName : prefix);
             try (VarveClient client = cluster.openClient()) {
-                getInvocation().enableInterrupts();
-                changePolicy(client, name, prefix != null);
-                getInvocation().recordEffect();
+                getInvocation().runChange(() -> changePolicy(client, name, prefix != null));
             }
             printResult(new Fields().add(prefix == null ? "database" : "database_prefix", name));
         }
