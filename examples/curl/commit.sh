@@ -33,9 +33,12 @@ post_request() {
 }
 
 base64 <"$file" | tr -d '\n' >"$work_directory/data" || exit 2
+# Without the current log position, a refusal or a resolve of an earlier run would supersede this one.
+log_position=$(jq --null-input --arg database "$database" '{$database}' |
+    post_request get_log_position | jq --raw-output .log_status.log_position)
 response=$(jq --null-input --arg database "$database" --arg table "$table" --arg key "$key" \
-    --rawfile data "$work_directory/data" \
-    '{$database, idempotency_key: $key, changes: [{$table, added_blocks: [{uncompressed_data: $data}]}]}' |
+    --arg log_position "$log_position" --rawfile data "$work_directory/data" \
+    '{$database, idempotency_key: $key, $log_position, changes: [{$table, added_blocks: [{uncompressed_data: $data}]}]}' |
     post_request commit)
 echo "$response" >&2
 

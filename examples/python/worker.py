@@ -69,17 +69,21 @@ class Client:
 
     def commit_block(self, database: str, key: str, table: str, content: bytes) -> Json:
         """Returns the response with the job's receipt, or raises a JobError."""
+        start_time = time.monotonic()
         position = self._send_request("get_log_position", {"database": database})
+        elapsed_us = int((time.monotonic() - start_time) * 1.001e6)
         if "failure" in position:
             # An earlier run may have committed the job.
             raise UncertainOutcomeError(position["failure"]["message"])
         job = {"database": database, "idempotency_key": key}
         block = {"uncompressed_data": base64.b64encode(content).decode()}
-        request = {
+        request: Json = {
             **job,
             "log_position": position["log_status"]["log_position"],
             "changes": [{"table": table, "added_blocks": [block]}],
         }
+        if "shard_time_us" in position["log_status"]:
+            request["run_start"] = {"shard_time_us": int(position["log_status"]["shard_time_us"]) - elapsed_us}
         response = self._send_request("commit", request)
         if "failure" in response:
             raise self._classify_failure(job, response["failure"])

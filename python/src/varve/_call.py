@@ -8,7 +8,9 @@ from collections.abc import Awaitable, Callable, Generator
 from concurrent.futures import Future
 from typing import Any, Generic, TypeVar
 
-from varve.errors import RejectedError
+from varve._job import Job
+from varve._timeouts import guard_expiring_timeout, repeat_cancellation
+from varve.errors import RejectedError, UncertainOutcomeError
 
 _T = TypeVar("_T")
 
@@ -57,6 +59,22 @@ class Call(Future[_T], Generic[_T]):
             self._task = None
 
 
+class _Completion(asyncio.Future[None]):
+    """What a task awaits in place of a mutation."""
+
+    def __init__(self, on_cancel: Callable[[], None]) -> None:
+        super().__init__()
+        self._on_cancel = on_cancel
+
+    def cancel(self, msg: object = None) -> bool:
+        self._on_cancel()
+        return super().cancel(msg)
+
+    def set_if_pending(self) -> None:
+        if not self.done():
+            self.set_result(None)
+
+
 class MutationCall(Call[_T]):
     """A call whose outcome no timeout or cancellation of asyncio hides.
 
@@ -67,6 +85,10 @@ class MutationCall(Call[_T]):
     _caller_loop: asyncio.AbstractEventLoop | None = None
     _is_cancelled_by_asyncio = False
     _removed_callbacks: tuple[object, ...] = ()
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, function: Callable[[], Awaitable[_T]], job: Job) -> None:
+        super().__init__(loop, function, job.classify_interruption)
+        self._job = job
 
     @property
     def _asyncio_future_blocking(self) -> bool | None:
@@ -81,6 +103,8 @@ class MutationCall(Call[_T]):
     def cancel(self, msg: object = None) -> bool:
         is_awaited = self._caller_loop is not None and not self.done()
         self._is_cancelled_by_asyncio |= is_awaited
+        if is_awaited:
+            guard_expiring_timeout(None, self._find_uncertain_error)
         super().cancel()
         # After a false, asyncio would raise a CancelledError in place of the outcome.
         return is_awaited
@@ -110,20 +134,30 @@ class MutationCall(Call[_T]):
         task = asyncio.current_task()
         assert task is not None
         cancel_count = task.cancelling()
-        completion = asyncio.Event()
-        self._notify_loop(task.get_loop(), completion.set)
         try:
-            await completion.wait()
+            await self._await_completion(task)
         except asyncio.CancelledError:
             self.cancel()
             while not self.done():
                 with contextlib.suppress(asyncio.CancelledError):
-                    await completion.wait()
+                    await self._await_completion(task)
             if isinstance(self.exception(), RejectedError):
                 raise
             # asyncio.timeout and wait_for would turn a CancelledError into a TimeoutError, which hides the outcome.
-            task.get_loop().call_soon(_repeat_cancellation, task, cancel_count)
+            repeat_cancellation(task, cancel_count)
         return self.result()
+
+    async def _await_completion(self, task: asyncio.Task[Any]) -> None:
+        completion = _Completion(lambda: guard_expiring_timeout(task, self._find_uncertain_error))
+        self._notify_loop(task.get_loop(), completion.set_if_pending)
+        await completion
+
+    def _find_uncertain_error(self) -> BaseException | None:
+        """Returns the error for a caller that does not receive this call's outcome, or None if it had no effect."""
+        error = self.exception() if self.done() else None
+        if isinstance(error, RejectedError):
+            return None
+        return error if isinstance(error, UncertainOutcomeError) else self._job.create_timeout_error()
 
     def _notify_loop(
         self, loop: asyncio.AbstractEventLoop, action: Callable[[], object], context: contextvars.Context | None = None
@@ -137,10 +171,3 @@ class MutationCall(Call[_T]):
     def _run_callback(self, callback: Callable[[Future[_T]], object]) -> None:
         if callback not in self._removed_callbacks:
             callback(self)
-
-
-def _repeat_cancellation(task: asyncio.Task[object], initial_cancel_count: int) -> None:
-    """Cancels the next await of `task`, unless the request was withdrawn, as at the end of a timeout's block."""
-    if not task.done() and task.cancelling() > initial_cancel_count:
-        task.uncancel()
-        task.cancel()

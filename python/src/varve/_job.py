@@ -25,9 +25,13 @@ from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
 from varve.v1.commit_pb2 import GetLogPosition
 from varve.v1.failure_pb2 import Failure
-from varve.v1.service_pb2 import OutcomeReport, Request, Resolve, Response
+from varve.v1.service_pb2 import OutcomeReport, Request, Resolve, Response, RunStart
 
 _T = TypeVar("_T")
+
+_MAX_KNOWN_FENCE_COUNT = 10_000
+# The monotonic clocks of two hosts differ in rate by at most this factor.
+_MAX_CLOCK_RATIO = 1.001
 
 # os.urandom releases the interpreter lock, which costs a thread switch in a busy client.
 _ID_RANDOM = random.Random()
@@ -62,9 +66,10 @@ class Outcome:
     refusal: RejectedError | None
 
 
-async def send_lookup(router: Router, request: Request) -> Outcome:
+async def send_lookup(router: Router, keys: "KeyRegistry", request: Request) -> Outcome:
     """Sends a get_outcome or resolve `request`."""
     response, _ = await router.send_request(request, router.compute_deadline())
+    keys.record_fence(request, response)
     if response.failure.outcome_class in (failures.REFUSED, failures.INVALID):
         raise create_rejection(response.failure)
     if response.failure.outcome_class == failures.IDENTITY_REUSED:
@@ -89,11 +94,12 @@ class _KeyState:
 
 
 class KeyRegistry:
-    """The keys of one client's pending calls. A fence cannot stop a call that has no log position yet."""
+    """Orders the keyed calls of one client and the fences that it causes or learns of, without a clock."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._states: weakref.WeakValueDictionary[tuple[str, str], _KeyState] = weakref.WeakValueDictionary()
+        self._fences: dict[tuple[str, str], int] = {}
 
     def register_call(self, database: str, key: str) -> _KeyState:
         with self._lock:
@@ -102,6 +108,19 @@ class KeyRegistry:
     def supersede_calls(self, database: str, key: str) -> None:
         with self._lock:
             self._states.pop((database, key), _KeyState()).is_resolved = True
+
+    def record_fence(self, request: Request, response: Response) -> None:
+        position = max(response.failure.log_position, response.outcome.log_position)
+        if position > 0 and request.idempotency_key:
+            name = request.database, request.idempotency_key
+            with self._lock:
+                self._fences[name] = max(position, self._fences.pop(name, 0))
+                if len(self._fences) > _MAX_KNOWN_FENCE_COUNT:
+                    del self._fences[next(iter(self._fences))]
+
+    def get_known_fence(self, database: str, key: str) -> int:
+        with self._lock:
+            return self._fences.get((database, key), 0)
 
 
 class Job:
@@ -119,6 +138,10 @@ class Job:
         self._is_id_saved = request_id is not None
         self._key_state = None if idempotency_key is None else keys.register_call(database, idempotency_key)
         self.is_repeatable = idempotency_key is not None or self._is_id_saved
+        self._keys = keys
+        self._known_fence_position = 0 if idempotency_key is None else keys.get_known_fence(database, idempotency_key)
+        self._start_time = time.monotonic()
+        self._run_start: RunStart | None = None
         self._log_position = 0
         self._has_attempt = False
         self._has_uncertain_attempt = False
@@ -126,20 +149,30 @@ class Job:
 
     async def run_mutation(self, request: Request) -> CommitResult:
         await self.begin_run()
+        if request.HasField("drop_database"):
+            await self._fetch_log_position()
         return await self.finish_run(request, await self.send_attempt(request))
 
     async def begin_run(self) -> None:
-        """After this, a resolve of the key prevents this run's commit."""
+        """Reads what each attempt must carry, so that a resolve of the key since the call began prevents it."""
         if self._key_state is not None:
-            response = await self._send_request(Request(database=self.database, get_log_position=GetLogPosition()))
-            if response.failure.outcome_class == failures.INVALID:
-                raise create_rejection(response.failure)
-            if response.HasField("failure"):
-                raise self._create_uncertain_error(response.failure)
+            await self._fetch_log_position()
             if self._key_state.is_resolved:
                 message = "This client resolved the key before the call had read its log position"
                 raise self._create_uncertain_error(Failure(code=failures.SUPERSEDED, message=message))
-            self._log_position = response.log_status.log_position
+
+    async def _fetch_log_position(self) -> None:
+        response = await self._send_request(Request(database=self.database, get_log_position=GetLogPosition()))
+        if response.HasField("failure"):
+            is_uncertain = self.is_repeatable and response.failure.outcome_class != failures.INVALID
+            raise self._create_uncertain_error(response.failure) if is_uncertain else create_rejection(response.failure)
+        self._log_position = response.log_status.log_position
+        if response.log_status.HasField("shard_time_us"):
+            elapsed_us = int((time.monotonic() - self._start_time) * _MAX_CLOCK_RATIO * 1e6)
+            self._run_start = RunStart(
+                shard_time_us=response.log_status.shard_time_us - elapsed_us,
+                known_fence_position=self._known_fence_position,
+            )
 
     async def run_step(self, step: Awaitable[_T]) -> _T:
         """Awaits a `step` other than the mutation. Its failure alone proves nothing about other runs."""
@@ -153,11 +186,14 @@ class Job:
     async def send_attempt(self, request: Request) -> Response:
         request.database = self.database
         request.request_id = self._request_id
+        request.log_position = self._log_position
         if self._key is not None:
             request.idempotency_key = self._key
-            request.log_position = self._log_position
+            if self._run_start is not None:
+                request.run_start.CopyFrom(self._run_start)
         self._has_attempt = True
         response, has_uncertain_attempt = await self.router.send_request(request, self.router.compute_deadline())
+        self._keys.record_fence(request, response)
         if response.HasField("failure"):
             self._has_uncertain_attempt |= has_uncertain_attempt
             self._has_unrecorded_attempt |= is_unrecorded_conflict(response.failure)
@@ -196,6 +232,9 @@ class Job:
         outcome = self._create_uncertain_error(failure) if is_uncertain else RejectedError(failure)
         outcome.__cause__ = None if is_cancelled else error
         return outcome
+
+    def create_timeout_error(self) -> UncertainOutcomeError:
+        return self._create_uncertain_error(Failure(code=failures.ABORTED, message="A timeout cancelled the call"))
 
     def _may_have_other_attempts(self) -> bool:
         return self.is_repeatable or self._has_uncertain_attempt or self._has_unrecorded_attempt
@@ -253,7 +292,9 @@ class Job:
         return self._create_uncertain_error(Failure(code=resolution.failure.code, message=message))
 
     async def _send_request(self, request: Request) -> Response:
-        return (await self.router.send_request(request, self.router.compute_deadline())).response
+        response, _ = await self.router.send_request(request, self.router.compute_deadline())
+        self._keys.record_fence(request, response)
+        return response
 
     def _create_uncertain_error(self, failure: Failure) -> UncertainOutcomeError:
         return UncertainOutcomeError(failure, self.database, self._request_id, self._key)

@@ -83,7 +83,7 @@ class Session:
         return call
 
     def start_mutation(self, job: Job, function: Callable[[], Awaitable[_T]], byte_count: int) -> MutationCall[_T]:
-        call = MutationCall(self._loop, function, job.classify_interruption)
+        call = MutationCall(self._loop, function, job)
         self._queue_call(call, byte_count)
         return call
 

@@ -1,5 +1,6 @@
 """The entry point."""
 
+import asyncio
 import math
 import os
 import re
@@ -11,7 +12,9 @@ from varve._connection import Credentials, FilePath
 from varve._router import Router
 from varve._runner import AsyncioRunner, Runner
 from varve._session import Session
+from varve._timeouts import repeat_cancellation
 from varve.aio.database import Database
+from varve.errors import UncertainOutcomeError
 from varve.results import CommitResult
 from varve.v1.commit_pb2 import CreateDatabase, DropDatabase
 from varve.v1.service_pb2 import Request
@@ -30,8 +33,15 @@ class Client:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *exception: object) -> None:
-        await self.close()
+    async def __aexit__(self, exception_type: object, exception: object, traceback: object) -> None:
+        try:
+            await self.close()
+        except asyncio.CancelledError:
+            task = asyncio.current_task()
+            if task is None or not isinstance(exception, UncertainOutcomeError):
+                raise
+            # The cancellation would replace the outcome of the mutation that it interrupted.
+            repeat_cancellation(task, max(0, task.cancelling() - 1))
 
     def get_database(self, name: str) -> Database:
         """Returns a handle, and sends no request."""

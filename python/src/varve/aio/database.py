@@ -55,7 +55,7 @@ class Database:
         )
 
     async def resolve(self, *, idempotency_key: str | None = None, request_id: str | None = None) -> Outcome:
-        """Returns the job's commit, or durably ensures that no run that has begun can apply."""
+        """Returns the job's commit, or durably ensures that no earlier call of any process can apply."""
         if idempotency_key is not None:
             self._runner.session.keys.supersede_calls(self.name, idempotency_key)
         return await self._send_lookup(
@@ -64,4 +64,5 @@ class Database:
 
     async def _send_lookup(self, request: Request) -> Outcome:
         request.database = self.name
-        return await self._runner.run_call(lambda: send_lookup(self._runner.session.router, request))
+        session = self._runner.session
+        return await self._runner.run_call(lambda: send_lookup(session.router, session.keys, request))
