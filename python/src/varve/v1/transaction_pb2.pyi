@@ -8,10 +8,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class BeginTransaction(_message.Message):
-    __slots__ = ("lease_ms",)
+    __slots__ = ("lease_ms", "commit_key", "commit_request_id")
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_KEY_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     lease_ms: int
-    def __init__(self, lease_ms: _Optional[int] = ...) -> None: ...
+    commit_key: str
+    commit_request_id: str
+    def __init__(self, lease_ms: _Optional[int] = ..., commit_key: _Optional[str] = ..., commit_request_id: _Optional[str] = ...) -> None: ...
 
 class StageBatch(_message.Message):
     __slots__ = ("transaction", "batch")
@@ -80,7 +84,7 @@ class ListBatches(_message.Message):
     def __init__(self, transaction_id: _Optional[str] = ..., first_index: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class TransactionDescriptor(_message.Message):
-    __slots__ = ("id", "owner", "state", "base_version", "batch_count", "block_count", "stored_bytes", "lease_ms", "lease_remaining_ms", "min_sequence", "receipt")
+    __slots__ = ("id", "owner", "state", "base_version", "batch_count", "block_count", "stored_bytes", "lease_ms", "lease_remaining_ms", "min_sequence", "receipt", "commit_key", "commit_request_id")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[TransactionDescriptor.State]
@@ -104,6 +108,8 @@ class TransactionDescriptor(_message.Message):
     LEASE_REMAINING_MS_FIELD_NUMBER: _ClassVar[int]
     MIN_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_KEY_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     id: str
     owner: str
     state: TransactionDescriptor.State
@@ -115,7 +121,9 @@ class TransactionDescriptor(_message.Message):
     lease_remaining_ms: int
     min_sequence: int
     receipt: _commit_pb2.CommitReceipt
-    def __init__(self, id: _Optional[str] = ..., owner: _Optional[str] = ..., state: _Optional[_Union[TransactionDescriptor.State, str]] = ..., base_version: _Optional[int] = ..., batch_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., lease_ms: _Optional[int] = ..., lease_remaining_ms: _Optional[int] = ..., min_sequence: _Optional[int] = ..., receipt: _Optional[_Union[_commit_pb2.CommitReceipt, _Mapping]] = ...) -> None: ...
+    commit_key: str
+    commit_request_id: str
+    def __init__(self, id: _Optional[str] = ..., owner: _Optional[str] = ..., state: _Optional[_Union[TransactionDescriptor.State, str]] = ..., base_version: _Optional[int] = ..., batch_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., lease_ms: _Optional[int] = ..., lease_remaining_ms: _Optional[int] = ..., min_sequence: _Optional[int] = ..., receipt: _Optional[_Union[_commit_pb2.CommitReceipt, _Mapping]] = ..., commit_key: _Optional[str] = ..., commit_request_id: _Optional[str] = ...) -> None: ...
 
 class TransactionPage(_message.Message):
     __slots__ = ("transactions", "has_more")
