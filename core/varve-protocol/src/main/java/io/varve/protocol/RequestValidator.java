@@ -266,6 +266,10 @@ public final class RequestValidator {
         String table = change.getTable();
         validateName("Table name", table);
         checkLimit("Table metadata size in bytes", change.getMetadata().size(), Limits.MAX_TABLE_METADATA_BYTES);
+        checkLimit(
+                "Size in bytes of expected_metadata",
+                change.getExpectedMetadata().size(),
+                Limits.MAX_TABLE_METADATA_BYTES);
         checkArgument(
                 change.hasMetadata() || !change.getMetadataRequired(),
                 "Table '%s' has metadata_required without metadata",

@@ -52,6 +52,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Epoch.class);
 
+    private static final long MAX_RELEASED_CLOCK_LAG_MILLIS = 1000;
+
     private final EpochId id;
     private final ShardLog log;
     private final Index index;
@@ -176,6 +178,11 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         }
     }
 
+    /** Returns how far a successor would set the clock back. */
+    long getUnsavedClockMillis() {
+        return clock.getTimeMillis() - savedClockMillis;
+    }
+
     /** Waits until the records appended so far, up to {@code logPosition}, are durable (R3). */
     CompletableFuture<Void> awaitDurable(long logPosition) {
         return writer.awaitDurable(logPosition);
@@ -195,6 +202,9 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     /** Appends the last decision (S3). The future completes when it is durable. */
     CompletableFuture<Void> release() {
+        if (getUnsavedClockMillis() >= MAX_RELEASED_CLOCK_LAG_MILLIS) {
+            saveClock();
+        }
         stopCause = newLossException("the shard is handed over");
         packer.closePack();
         writer.appendRelease();

@@ -265,7 +265,7 @@ final class Leader {
         long heapBytes = RequestMemory.estimateResponseBytes(response);
         MemoryPool.Reservation reservation = heapBytes <= RequestMemory.SMALL_RESPONSE_BYTES
                 ? null
-                : memoryPool.newReservation(MemoryPool.Stage.REQUESTS, work.request.getDatabase());
+                : memoryPool.newReservation(MemoryPool.Stage.RESPONSES, work.request.getDatabase());
         if (reservation != null && !reservation.tryResize(heapBytes)) {
             return CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
         }

@@ -75,6 +75,7 @@ final class Maintenance {
         repeatTask("upload rotation", TIMER_INTERVAL, uploadGenerations::rotateIfDue);
         tickClock();
         saveClockAfter(ShardClock.TICK_INTERVAL);
+        saveClockForLeases();
         ReclaimContext reclaimContext = new ReclaimContext(
                 epoch.getLog(),
                 context.streams(),
@@ -139,6 +140,27 @@ final class Maintenance {
                     }));
             saveClockAfter(delay.multipliedBy(2));
         });
+    }
+
+    /** A successor continues from the saved clock, which would give each lease its elapsed time back. */
+    private void saveClockForLeases() {
+        if (!epoch.isActive()) {
+            return;
+        }
+        runTask(
+                        "clock save",
+                        () -> epoch.readState(view -> {
+                            if (epoch.getUnsavedClockMillis() >= MIN_IDLE_CLOCK_SAVE_DELAY.toMillis()
+                                    && view.scan(Family.OPEN_TRANSACTIONS, new byte[0], Keys.getNamesEnd())
+                                            .next()) {
+                                epoch.saveClock();
+                            }
+                            return CompletableFuture.completedFuture(null);
+                        }))
+                .thenRun(() -> epoch.getLog()
+                        .store()
+                        .getEventLoop()
+                        .schedule(MIN_IDLE_CLOCK_SAVE_DELAY.toNanos(), this::saveClockForLeases));
     }
 
     private static boolean hasTimedWork(IndexView view) {

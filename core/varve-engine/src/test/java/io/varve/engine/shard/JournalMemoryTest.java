@@ -62,7 +62,7 @@ class JournalMemoryTest {
     @AfterEach
     void verifyReleasedMemory() {
         fixture.environment.runFor(Duration.ofMinutes(2));
-        assertThat(List.of(Stage.REQUESTS, Stage.INDEX_READS, Stage.MAINTENANCE))
+        assertThat(List.of(Stage.RESPONSES, Stage.INDEX_READS, Stage.MAINTENANCE))
                 .allMatch(stage -> pool.getUsedBytes(stage) == 0);
     }
 

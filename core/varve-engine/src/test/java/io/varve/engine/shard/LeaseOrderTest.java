@@ -103,6 +103,25 @@ class LeaseOrderTest {
         assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.EXPIRED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newLeaderOfQuietShardKeepsTheElapsedTimeOfALease(boolean isHandover) {
+        beginTransaction();
+        Request.Builder begin = fixture.newRequest();
+        begin.getBeginTransactionBuilder().setLeaseMs(900_000);
+        transaction.handle.setId(leader.execute(begin).getTransaction().getId());
+        fixture.environment.runFor(Duration.ofSeconds(880));
+        if (isHandover) {
+            fixture.environment.await(leader.shard.stepDown());
+        }
+        leader = fixture.startLeader();
+
+        fixture.environment.runFor(Duration.ofSeconds(15));
+        assertThat(transaction.readState(leader)).isEqualTo(State.OPEN);
+        fixture.environment.runFor(Duration.ofSeconds(isHandover ? 8 : 18));
+        assertThat(transaction.readState(leader)).isEqualTo(State.EXPIRED);
+    }
+
     @Test
     void expiryByADeposedLeaderHasNoEffect() {
         beginTransaction();
