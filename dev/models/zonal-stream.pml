@@ -1,5 +1,5 @@
 /*
- * One stream on three zones, under rules S8 to S10 of docs/guarantees.md. Zones lose their data any number of times.
+ * One stream on three zones, under rules S8 to S10 and S15 of docs/guarantees.md. Zones lose their data any number of times.
  *
  * The writer never learns that it is deposed, so it also stands for one that resumes after any pause. Each walker reads
  * without a leader, or seals the stream. Requests can be lost or applied late: a write takes effect when it is first
@@ -14,7 +14,7 @@ mtype = {
   NO_MUTATION,
   ONE_COPY_CONFIRMS, THREE_COPIES_NEED_NO_MARKER, WRITER_SKIPS_MARKER, WRITER_READS_MARKER_FIRST, MARKER_REAPPEARS,
   ONE_SEAL_ENDS_STREAM, TIE_ENDS_STREAM, SEALER_SKIPS_MAIN_COPY, SEALER_SKIPS_MARKER, SEALER_USES_OWN_END,
-  SEALER_IGNORES_TRIM, END_SEALS_ARE_DELETED,
+  SEALER_IGNORES_TRIM, END_SEALS_ARE_DELETED, LISTED_COPY_NEEDS_NO_MAIN_COPY,
   READER_TRUSTS_ONE_COPY, READER_STOPS_AT_ONE_ZONE, READER_SKIPS_MARKER, READER_IGNORES_TRIM, READER_IGNORES_END
 };
 mtype:phase = { IDLE, READING, VALIDATING, SEALING, PUBLISHING };
@@ -162,6 +162,10 @@ end:
          has_main_copy[slot] = !IS_GARBAGE(slot) && !MUTATED(SEALER_SKIPS_MAIN_COPY);
          move_to_slot(slot + 1)
        fi }
+  /* S15: a listing can show a copy in the third zone, which the sealer includes although two zones hold seals. */
+  :: d_step { state == PUBLISHING && (MAY_HOLD_SEGMENT(slot, 0) || MAY_HOLD_SEGMENT(slot, 1) || MAY_HOLD_SEGMENT(slot, 2)) ->
+       has_main_copy[slot] = !IS_GARBAGE(slot) && !MUTATED(LISTED_COPY_NEEDS_NO_MAIN_COPY);
+       move_to_slot(slot + 1); state = SEALING }
   /* One swap of the stream record validates the walk and publishes the end. */
   :: d_step { state == PUBLISHING ->
        if

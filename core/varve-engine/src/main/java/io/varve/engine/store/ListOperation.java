@@ -8,8 +8,8 @@ final class ListOperation extends StoreOperation<ListPage> {
     private final String prefix;
     private final @Nullable String continuation;
 
-    ListOperation(StoreClient client, String prefix, @Nullable String continuation) {
-        super(client, new HedgePolicy.RequestClass(false, 0, Priority.BACKGROUND));
+    ListOperation(StoreClient client, String prefix, @Nullable String continuation, Priority priority) {
+        super(client, new HedgePolicy.RequestClass(false, 0, priority));
         this.prefix = prefix;
         this.continuation = continuation;
     }
@@ -21,6 +21,6 @@ final class ListOperation extends StoreOperation<ListPage> {
 
     @Override
     boolean isHedged() {
-        return false;
+        return requestClass.priority() != Priority.BACKGROUND;
     }
 }

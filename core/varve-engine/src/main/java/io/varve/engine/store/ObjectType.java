@@ -17,11 +17,11 @@ public enum ObjectType {
     MULTI_KEY_SEGMENT(8),
     /** Read only: a root of format version 1 whose checkpoint is a slot with several keys. */
     MULTI_KEY_ROOT(9),
-    /** The record of a zonal stream, or of one without overflow keys. */
+    /** The record of a stream of release 0.2.0, or of a zonal stream of 0.3.0. */
     STREAM(10),
     STREAM_SEGMENT(11),
     STREAM_ZONES(12),
-    /** The record of a stream that can have overflow keys. Release 0.2.0 would not seal those, so it must refuse the stream. */
+    /** The record of a stream that can have overflow keys or zones. Release 0.2.0 would not seal those, so it must refuse the stream. */
     OVERFLOW_STREAM(13);
 
     final int code;

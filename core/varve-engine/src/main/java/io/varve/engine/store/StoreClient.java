@@ -193,17 +193,24 @@ public final class StoreClient implements AutoCloseable {
 
     /** Lists {@code prefix}. Each page is passed to {@code consumer} after the future for the previous one completes. */
     public CompletableFuture<Void> listPages(String prefix, Function<ListPage, CompletableFuture<Void>> consumer) {
+        return listPages(prefix, Priority.BACKGROUND, consumer);
+    }
+
+    /** Above {@link Priority#BACKGROUND}, the listing waits for no other operation, and repeats a stalled request. */
+    public CompletableFuture<Void> listPages(
+            String prefix, Priority priority, Function<ListPage, CompletableFuture<Void>> consumer) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        listFrom(prefix, null, consumer, result);
+        listFrom(prefix, null, priority, consumer, result);
         return result;
     }
 
     private void listFrom(
             String prefix,
             @Nullable String continuation,
+            Priority priority,
             Function<ListPage, CompletableFuture<Void>> consumer,
             CompletableFuture<Void> result) {
-        new ListOperation(this, prefix, continuation)
+        new ListOperation(this, prefix, continuation, priority)
                 .start()
                 .thenCompose(page -> consumer.apply(page).thenApply(ignored -> page))
                 .whenComplete((page, error) -> {
@@ -212,7 +219,7 @@ public final class StoreClient implements AutoCloseable {
                     } else if (page.continuation() == null) {
                         result.complete(null);
                     } else {
-                        listFrom(prefix, page.continuation(), consumer, result);
+                        listFrom(prefix, page.continuation(), priority, consumer, result);
                     }
                 });
     }

@@ -82,7 +82,7 @@ final class SingleStoreSlots implements Slots {
     }
 
     @Override
-    public CompletableFuture<Long> sealSlots(long firstSlot, Walker walker) {
+    public CompletableFuture<Long> sealSlots(long firstSlot, Walker walker, CompletableFuture<TailListing> listing) {
 
         CompletableFuture<Void> flagSeal =
                 sealKeys(getFlagKeys(), getFlagKeys().get(0)).thenAccept(this::adoptFlag);
@@ -136,7 +136,7 @@ final class SingleStoreSlots implements Slots {
                     result.thenRun(() -> write.cancel(false));
                     return write.thenCompose(token -> token.isPresent()
                             ? CompletableFuture.completedFuture(Optional.empty())
-                            : readKey(store, key, slotKey, suffixEstimator));
+                            : readWinner(store, key, slotKey, suffixEstimator));
                 }),
                 result);
         if (keys.contains(slotKey)) {
@@ -150,7 +150,7 @@ final class SingleStoreSlots implements Slots {
         return result;
     }
 
-    private CompletableFuture<Optional<SegmentFooter>> probeKeys(List<String> keys, String slotKey) {
+    CompletableFuture<Optional<SegmentFooter>> probeKeys(List<String> keys, String slotKey) {
         return findSegment(keys, key -> readKey(store, key, slotKey, suffixEstimator));
     }
 
@@ -168,12 +168,29 @@ final class SingleStoreSlots implements Slots {
     /** Returns the segment in {@code key}, a copy of {@code slotKey}, or empty if it is absent or holds a seal. */
     static CompletableFuture<Optional<SegmentFooter>> readKey(
             StoreClient store, String key, String slotKey, SuffixEstimator suffixEstimator) {
+        return readKey(store, key, slotKey, suffixEstimator, Optional.empty());
+    }
+
+    /** Like {@link #readKey}, for a key that has just refused a seal. */
+    static CompletableFuture<Optional<SegmentFooter>> readWinner(
+            StoreClient store, String key, String slotKey, SuffixEstimator suffixEstimator) {
+        return readKey(store, key, slotKey, suffixEstimator, Optional.of(VANISHED_SEGMENT));
+    }
+
+    private static CompletableFuture<Optional<SegmentFooter>> readKey(
+            StoreClient store,
+            String key,
+            String slotKey,
+            SuffixEstimator suffixEstimator,
+            Optional<SegmentFooter> resultIfAbsent) {
         return store.readCopyFooter(key, slotKey, suffixEstimator.getSuffixBytes(), Priority.FOREGROUND)
-                .thenApply(stored -> stored.filter(footer -> footer.type() != ObjectType.SEAL)
-                        .map(footer -> {
-                            suffixEstimator.recordFooter(footer);
-                            return footer.parse(ObjectType.STREAM_SEGMENT, SegmentFooter.parser());
-                        }));
+                .thenApply(stored -> stored.isEmpty()
+                        ? resultIfAbsent
+                        : stored.filter(footer -> footer.type() != ObjectType.SEAL)
+                                .map(footer -> {
+                                    suffixEstimator.recordFooter(footer);
+                                    return footer.parse(ObjectType.STREAM_SEGMENT, SegmentFooter.parser());
+                                }));
     }
 
     private final class WrittenSlot implements KeySource {

@@ -69,23 +69,6 @@ public final class SlotListing {
                 .thenApply(listings -> listings.isEmpty() ? new SlotListing(streamId) : listings.get(0));
     }
 
-    /** Like {@link #listStream}, but lists a zonal stream in only one of its stores. */
-    static CompletableFuture<SlotListing> listAnyStore(StoreClient store, long streamId) {
-        if (!StreamLayout.isZonal(streamId)) {
-            return listStream(store, streamId);
-        }
-        return CopySearch.findCopy(
-                        store,
-                        streamId,
-                        source -> listEntries(source, StreamLayout.getSlotPrefix(streamId))
-                                .thenApply(entries -> {
-                                    SlotListing listing = new SlotListing(streamId);
-                                    addEntries(source, entries, Map.of(streamId, listing));
-                                    return Optional.of(listing).filter(ignored -> source != store);
-                                }))
-                .thenApply(listing -> listing.orElseGet(() -> new SlotListing(streamId)));
-    }
-
     private static CompletableFuture<?> listZones(StoreClient store, String prefix, Map<Long, SlotListing> listings) {
         Map<String, Map<Long, SlotListing>> listingsByUri = new TreeMap<>();
         List<SlotListing> zonalListings = listings.values().stream()
@@ -200,14 +183,6 @@ public final class SlotListing {
         return segmentSlots.isEmpty() ? -1 : segmentSlots.last();
     }
 
-    long findFirstGap(long firstSlot) {
-        long slot = firstSlot;
-        while (segmentSlots.contains(slot)) {
-            slot++;
-        }
-        return slot;
-    }
-
     boolean hasSegmentUpTo(long slot) {
         return segmentSlots.floor(slot) != null;
     }
@@ -217,11 +192,15 @@ public final class SlotListing {
         return segmentSlots.isEmpty() && (usedSlots.size() == 1 || omittedZones.size() == StreamZones.ZONE_COUNT);
     }
 
+    /** A seal is only a trailer. */
+    static boolean isSegment(ListPage.Entry entry) {
+        return entry.size() > ObjectFormat.TRAILER_BYTES;
+    }
+
     private void addEntry(StoreClient store, ListPage.Entry entry, long slot) {
         usedSlots.add(slot);
         byteCount += entry.size();
-        // A seal is only a trailer.
-        boolean isSegment = entry.size() > ObjectFormat.TRAILER_BYTES;
+        boolean isSegment = isSegment(entry);
         keysByStore.computeIfAbsent(store, ignored -> new ArrayList<>()).add(new SlotKey(entry.key(), slot, isSegment));
         if (isSegment) {
             segmentSlots.add(slot);

@@ -14,6 +14,9 @@ import java.util.function.LongFunction;
  * result about a slot below the trim position can be false, so callers validate it (S4).
  */
 interface Slots {
+    /** Stands for a segment that made the store refuse a seal, and was gone when it was read. Its slot is no gap (S15). */
+    SegmentFooter VANISHED_SEGMENT = SegmentFooter.getDefaultInstance();
+
     /** Visits consecutive slots, takes each segment as durable, and returns the first slot without one. */
     interface Walker {
         CompletableFuture<Long> walkSlots(LongFunction<CompletableFuture<Optional<SegmentFooter>>> visitor);
@@ -37,6 +40,9 @@ interface Slots {
     /** Returns any copy of the segment of a durable slot, or empty if it is trimmed or lost. */
     CompletableFuture<Optional<SegmentFooter>> readSegment(long slot);
 
-    /** Seals slots from {@code firstSlot}, where {@code walker} starts too, and returns the first that can never be confirmed. */
-    CompletableFuture<Long> sealSlots(long firstSlot, Walker walker);
+    /**
+     * Seals slots from {@code firstSlot}, where {@code walker} starts too, and returns the first that can never be confirmed.
+     * It includes a segment of which {@code listing} has only one zone's copy.
+     */
+    CompletableFuture<Long> sealSlots(long firstSlot, Walker walker, CompletableFuture<TailListing> listing);
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.engine.format.LogSection;
 import io.varve.engine.format.SegmentFooter;
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
@@ -30,8 +31,8 @@ public final class StreamReader {
     /** The takeovers of a failed leader's shards start together, and the one that knows the latest slot saves the most seals. */
     private static final long SEAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** A reader that saw the tail longer ago lists the stream. Probes alone would take a few lost segments for its end. */
-    private static final long MAX_TAIL_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A live writer gives a segment its second copy well within this time. */
+    private static final long SECOND_COPY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final long END_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int BATCH_GROWTH_FACTOR = 4;
@@ -66,7 +67,7 @@ public final class StreamReader {
     private long durableSlot;
 
     private boolean hasSeenTail;
-    private long tailSeenNanos;
+
     private boolean isBusy;
 
     StreamReader(StoreClient store, long streamId, SegmentCache cache, boolean isReadOnly) {
@@ -88,7 +89,7 @@ public final class StreamReader {
         isBusy |= isRecent && knownSlot > durableSlot;
         advanceDurableSlot(knownSlot);
         if (isRecent) {
-            recordTail(true);
+            hasSeenTail = true;
             prefetchSegments(knownSlot);
         }
         return hasEnded()
@@ -106,8 +107,7 @@ public final class StreamReader {
             StoreClient sealStore = store.newChild(store.getEventLoop());
             store.getEventLoop().schedule(SEAL_TIMEOUT_NANOS, sealStore::close);
             CompletableFuture<Void> recordRead = loadRecord();
-            CompletableFuture<Void> delay = new CompletableFuture<>();
-            store.getEventLoop().schedule(SEAL_DELAY_NANOS, () -> delay.complete(null));
+            CompletableFuture<Void> delay = startDelay(SEAL_DELAY_NANOS);
             // A stream that was just written has not been deleted, so its seals need not wait for the record.
             CompletableFuture<Long> result = new CompletableFuture<>();
             sealing = result;
@@ -118,7 +118,15 @@ public final class StreamReader {
             recordRead.thenRun(() -> awaitPublishedEnd(result));
             result.thenRun(sealStore::close);
         }
-        return sealing;
+        return sealing.thenApply(endSlot -> {
+            if (endSlot < durableSlot) {
+                throw new CorruptObjectException(
+                        StreamLayout.getRecordKey(streamId),
+                        "ends its stream at slot " + endSlot + ", but the slots before " + durableSlot
+                                + " were durable");
+            }
+            return endSlot;
+        });
     }
 
     /** Several nodes seal the stream of a failed leader, and the end that the fastest one publishes serves them all. */
@@ -181,25 +189,49 @@ public final class StreamReader {
     }
 
     private CompletableFuture<Void> walkToTail() {
+        return walkToTail(-1);
+    }
+
+    /** The previous walk found only one zone's copy of {@code singleCopySlot}. */
+    private CompletableFuture<Void> walkToTail(long singleCopySlot) {
         long startSlot = durableSlot;
-        return (isNearTail() ? probeNearbySlots() : probeListedSlots())
-                .thenCompose(gapSlot -> refreshRecord().thenCompose(ignored -> {
-                    isBusy = gapSlot > startSlot + 1;
-                    // S4: a gap below the trim position is a deleted segment.
-                    recordTail(getRecord().trimSlot() <= gapSlot);
-                    return hasEnded()
-                            ? CompletableFuture.completedFuture(null)
-                            : hasSeenTail ? confirmGap(gapSlot) : walkToTail();
-                }));
+        StoreClient listingStore = store.newChild(store.getEventLoop());
+        CompletableFuture<TailListing> listing = listSegments(listingStore);
+        return (hasSeenTail ? probeNearbySlots(listing) : probeListedSlots(listing))
+                .thenCompose(gapSlot -> {
+                    CompletableFuture<Boolean> isFilled = awaitSegmentOrListing(gapSlot, listing);
+                    return refreshRecord().thenCompose(ignored -> {
+                        isBusy = gapSlot > startSlot + 1;
+                        // S4: a gap below the trim position is a deleted segment.
+                        hasSeenTail = getRecord().trimSlot() <= gapSlot;
+                        if (hasEnded()) {
+                            return CompletableFuture.<Void>completedFuture(null);
+                        }
+                        return hasSeenTail
+                                ? runUnless(
+                                        isFilled,
+                                        () -> listing.thenCompose(
+                                                listed -> confirmGap(gapSlot, listed, singleCopySlot)))
+                                : walkToTail();
+                    });
+                })
+                .whenComplete((ignored, error) -> listingStore.close());
     }
 
-    private void recordTail(boolean isSeen) {
-        hasSeenTail = isSeen;
-        tailSeenNanos = store.getEnvironment().nanoTime();
-    }
-
-    private boolean isNearTail() {
-        return hasSeenTail && store.getEnvironment().nanoTime() - tailSeenNanos <= MAX_TAIL_AGE_NANOS;
+    /**
+     * Returns whether a segment fills {@code gapSlot} before {@code listing} is complete. The gap was then the tail (S15), and
+     * the long listing of a busy stream is not needed.
+     */
+    private CompletableFuture<Boolean> awaitSegmentOrListing(long gapSlot, CompletableFuture<TailListing> listing) {
+        CompletableFuture<Boolean> result = listing.thenApply(ignored -> false);
+        if (!result.isDone()) {
+            hasSegment(gapSlot).thenAccept(isFilled -> {
+                if (isFilled) {
+                    result.complete(true);
+                }
+            });
+        }
+        return result;
     }
 
     private CompletableFuture<Void> walkToDecidedTail(int remainingSeconds) {
@@ -227,40 +259,68 @@ public final class StreamReader {
     }
 
     /** A gap that is now known to be durable was the tail only if its segment has arrived since. Otherwise it is a loss. */
-    private CompletableFuture<Void> confirmGap(long gapSlot) {
-        return durableSlot == gapSlot
-                ? CompletableFuture.completedFuture(null)
-                : visitSlot(gapSlot, slots::probeSlot)
-                        .thenCompose(segment ->
-                                segment.isPresent() ? CompletableFuture.completedFuture(null) : walkToTail());
+    private CompletableFuture<Void> confirmGap(long gapSlot, TailListing listing, long singleCopySlot) {
+        if (durableSlot > gapSlot) {
+            return runUnless(hasSegment(gapSlot), this::walkToTail);
+        }
+        if (isReadOnly || listing.findHolder(gapSlot).isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return runUnless(
+                hasSegment(gapSlot),
+                () -> gapSlot == singleCopySlot
+                        ? CompletableFuture.failedFuture(
+                                new UndecidedSlotException(StreamLayout.getSlotKey(streamId, gapSlot)))
+                        : startDelay(SECOND_COPY_DELAY_NANOS).thenCompose(ignored -> walkToTail(gapSlot)));
     }
 
-    private CompletableFuture<Long> probeNearbySlots() {
+    private CompletableFuture<Boolean> hasSegment(long slot) {
+        return visitSlot(slot, slots::probeSlot).thenApply(Optional::isPresent);
+    }
+
+    private static CompletableFuture<Void> runUnless(
+            CompletableFuture<Boolean> condition, Supplier<CompletableFuture<Void>> action) {
+        return condition.thenCompose(isMet -> isMet ? CompletableFuture.completedFuture(null) : action.get());
+    }
+
+    private CompletableFuture<Void> startDelay(long delayNanos) {
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        store.getEventLoop().schedule(delayNanos, () -> delay.complete(null));
+        return delay;
+    }
+
+    private CompletableFuture<TailListing> listSegments(StoreClient source) {
+        return TailListing.listStream(source, streamId, () -> durableSlot).thenApply(listing -> {
+            advanceDurableSlot(listing.getDurableSlot());
+            return listing;
+        });
+    }
+
+    private CompletableFuture<Long> probeNearbySlots(CompletableFuture<TailListing> listing) {
         return visitBatch(
                 slots::probeSlot,
                 isBusy ? BUSY_BATCH_SIZE : 2,
-                () -> visitBatch(slots::probeSlot, BATCH_GROWTH_FACTOR * BUSY_BATCH_SIZE, this::probeListedSlots));
+                () -> visitBatch(
+                        slots::probeSlot, BATCH_GROWTH_FACTOR * BUSY_BATCH_SIZE, () -> probeListedSlots(listing)));
     }
 
-    /** Skips the segments that a listing shows. The last one declares earlier slots durable, which reveals a lost segment. */
-    private CompletableFuture<Long> probeListedSlots() {
-        return SlotListing.listAnyStore(store, streamId)
-                .thenCombine(refreshRecord(), (listing, ignored) -> listing)
-                .thenCompose(listing -> {
-                    long firstSlot = durableSlot;
-                    // S10: one zone's copy does not confirm a slot.
-                    if (!StreamLayout.isZonal(streamId)) {
-                        advanceDurableSlot(listing.findFirstGap(firstSlot));
-                    }
-                    prefetchSegments(firstSlot);
-                    long lastSlot = listing.getLastSegmentSlot();
-                    return lastSlot < durableSlot
-                            ? walkSlots(
+    /** Skips the slots that the record or {@code listing} shows to be durable. An ended stream needs no answer from its zones. */
+    private CompletableFuture<Long> probeListedSlots(CompletableFuture<TailListing> listing) {
+        long startSlot = durableSlot;
+
+        return refreshRecord()
+                .thenCompose(ignored -> hasEnded()
+                        ? CompletableFuture.completedFuture(durableSlot)
+                        : listing.thenCompose(evidence -> {
+                            long firstSlot = Math.max(startSlot, getRecord().trimSlot());
+                            prefetchSegments(firstSlot);
+                            boolean isWriterActive = durableSlot > getRecord().durableSlot();
+                            return walkSlots(
                                     slots::probeSlot,
-                                    durableSlot > firstSlot + MAX_PROBE_COUNT ? 2 * BUSY_BATCH_SIZE : 2)
-                            : ignoreUndecidedSlot(visitSlot(lastSlot, slots::probeSlot), Optional.empty())
-                                    .thenCompose(ignored -> walkSlots(slots::probeSlot, 2 * BUSY_BATCH_SIZE));
-                });
+                                    isWriterActive && durableSlot > firstSlot + MAX_PROBE_COUNT
+                                            ? 2 * BUSY_BATCH_SIZE
+                                            : 2);
+                        }));
     }
 
     /** {@link #readSections} repeats the reads that fail. */
@@ -270,15 +330,18 @@ public final class StreamReader {
     }
 
     private CompletableFuture<Long> sealTail(StoreClient sealStore, int batchSize) {
-        return hasEnded()
-                ? CompletableFuture.completedFuture(getRecord().endSlot())
-                : Slots.open(sealStore, streamId)
-                        .sealSlots(durableSlot, visitor -> walkSlots(visitor, batchSize))
-                        .thenCombine(loadRecord(), (sealSlot, ignored) -> sealSlot)
-                        .thenCompose(sealSlot -> publishEnd(sealStore, sealSlot));
+        if (hasEnded()) {
+            return CompletableFuture.completedFuture(getRecord().endSlot());
+        }
+        CompletableFuture<TailListing> listing = listSegments(sealStore);
+        return Slots.open(sealStore, streamId)
+                .sealSlots(durableSlot, visitor -> walkSlots(visitor, batchSize), listing)
+                .thenCombine(listing, (sealSlot, ignored) -> sealSlot)
+                .thenCombine(loadRecord(), (sealSlot, ignored) -> sealSlot)
+                .thenCompose(sealSlot -> publishEnd(sealStore, sealSlot));
     }
 
-    /** S4: the swap proves that the trim position was not above {@code sealSlot}, so the seal replaced no segment. */
+    /** S4: the swap proves that neither the trim position nor the durable slot was above {@code sealSlot}, so the seal replaced no segment. */
     private CompletableFuture<Long> publishEnd(StoreClient sealStore, long sealSlot) {
         if (hasEnded() || sealSlot < durableSlot) {
             return sealTail(sealStore, BUSY_BATCH_SIZE);
@@ -306,22 +369,20 @@ public final class StreamReader {
             int batchSize,
             Supplier<CompletableFuture<Long>> continuation) {
         long firstSlot = durableSlot;
-        List<CompletableFuture<Optional<SegmentFooter>>> visits = LongStream.range(firstSlot, firstSlot + batchSize)
-                .mapToObj(slot -> visitSlot(slot, visitor))
+        List<CompletableFuture<Boolean>> visits = LongStream.range(firstSlot, firstSlot + batchSize)
+                .mapToObj(slot -> visitSlot(slot, visitor).thenApply(Optional::isPresent))
                 .toList();
         return consumeVisits(firstSlot, visits.iterator())
                 .thenCompose(slot ->
                         slot < firstSlot + batchSize ? CompletableFuture.completedFuture(slot) : continuation.get());
     }
 
-    private CompletableFuture<Long> consumeVisits(
-            long slot, Iterator<CompletableFuture<Optional<SegmentFooter>>> visits) {
+    private CompletableFuture<Long> consumeVisits(long slot, Iterator<CompletableFuture<Boolean>> visits) {
         advanceDurableSlot(slot);
         return visits.hasNext()
                 ? visits.next()
-                        .thenCompose(segment -> segment.isPresent()
-                                ? consumeVisits(slot + 1, visits)
-                                : CompletableFuture.completedFuture(slot))
+                        .thenCompose(hasSegment ->
+                                hasSegment ? consumeVisits(slot + 1, visits) : CompletableFuture.completedFuture(slot))
                 : CompletableFuture.completedFuture(slot);
     }
 
@@ -334,18 +395,12 @@ public final class StreamReader {
             return CompletableFuture.completedFuture(Optional.of(cached));
         }
         return visitor.apply(slot).thenApply(result -> {
-            result.ifPresent(segment -> {
+            result.filter(segment -> !segment.equals(Slots.VANISHED_SEGMENT)).ifPresent(segment -> {
                 cache.addSegment(id, segment);
                 advanceDurableSlot(segment.getDurableSlot());
             });
             return result;
         });
-    }
-
-    private static <T> CompletableFuture<T> ignoreUndecidedSlot(CompletableFuture<T> probe, T fallback) {
-        return probe.exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof UndecidedSlotException
-                ? CompletableFuture.completedFuture(fallback)
-                : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<Void> loadRecord() {
@@ -360,7 +415,11 @@ public final class StreamReader {
     }
 
     private void adoptRecord(StreamRecord other) {
-        if (record == null || other.trimSlot() > record.trimSlot() || other.endSlot() < record.endSlot()) {
+        advanceDurableSlot(other.durableSlot());
+        if (record == null
+                || other.trimSlot() > record.trimSlot()
+                || (!record.hasEnded() && other.durableSlot() > record.durableSlot())
+                || other.endSlot() < record.endSlot()) {
             record = other;
             advanceDurableSlot(other.hasEnded() ? other.endSlot() : other.trimSlot());
         }

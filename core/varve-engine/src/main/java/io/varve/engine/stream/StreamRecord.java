@@ -16,10 +16,11 @@ import java.util.concurrent.CompletableFuture;
  * The one mutable object of a stream. It changes only by compare-and-swap, and is never deleted.
  *
  * @param trimSlot the first slot that a reader can need
+ * @param durableSlot a slot before which the writer has confirmed all (S14)
  * @param endSlot the slot of the seal that ends the stream, or {@link #OPEN}
  * @param token the store's version token of this record or, before a swap, of the one that it replaces
  */
-public record StreamRecord(long streamId, long trimSlot, long endSlot, String token) {
+public record StreamRecord(long streamId, long trimSlot, long durableSlot, long endSlot, String token) {
     static final long OPEN = Long.MAX_VALUE;
 
     private static final int SUFFIX_BYTES = 64;
@@ -33,6 +34,7 @@ public record StreamRecord(long streamId, long trimSlot, long endSlot, String to
             return new StreamRecord(
                     streamId,
                     message.getTrimSlot(),
+                    message.getDurableSlot(),
                     message.hasEndSlot() ? message.getEndSlot() : OPEN,
                     footer.token());
         });
@@ -47,7 +49,7 @@ public record StreamRecord(long streamId, long trimSlot, long endSlot, String to
     /** Creates the record of a stream with a fresh id. */
     static CompletableFuture<StreamRecord> createRecord(StoreClient store, boolean isZonal) {
         StreamRecord record = new StreamRecord(
-                StreamLayout.createStreamId(store.getEnvironment().getRandom().nextLong(), isZonal), 0, OPEN, "");
+                StreamLayout.createStreamId(store.getEnvironment().getRandom().nextLong(), isZonal), 0, 0, OPEN, "");
         return store.createObject(record.getKey(), record.encodeObject(store), Priority.CRITICAL)
                 .thenApply(token -> record.withToken(token.orElseThrow(
                         () -> new CorruptObjectException(record.getKey(), "was created by another writer"))));
@@ -62,14 +64,21 @@ public record StreamRecord(long streamId, long trimSlot, long endSlot, String to
         return slot < trimSlot || slot > endSlot;
     }
 
-    /** Publishes {@code slot} as the trim position. The result is empty if the stored record has changed. */
+    /** Publishes the trim position and the durable slot. The result is empty if the stored record has changed. */
+    CompletableFuture<Optional<StreamRecord>> publishProgress(
+            StoreClient store, long newTrimSlot, long newDurableSlot) {
+        return new StreamRecord(streamId, newTrimSlot, newDurableSlot, endSlot, token)
+                .swapRecord(store, Priority.UNHEDGED);
+    }
+
+    /** Like {@link #publishProgress}, for the trim position alone. */
     CompletableFuture<Optional<StreamRecord>> publishTrim(StoreClient store, long slot) {
-        return new StreamRecord(streamId, slot, endSlot, token).swapRecord(store, Priority.UNHEDGED);
+        return publishProgress(store, slot, durableSlot);
     }
 
     /** Publishes {@code slot} as the end. The result is empty if the stored record has changed. */
     CompletableFuture<Optional<StreamRecord>> publishEnd(StoreClient store, long slot) {
-        return new StreamRecord(streamId, trimSlot, slot, token).swapRecord(store, Priority.CRITICAL);
+        return new StreamRecord(streamId, trimSlot, durableSlot, slot, token).swapRecord(store, Priority.CRITICAL);
     }
 
     private CompletableFuture<Optional<StreamRecord>> swapRecord(StoreClient store, Priority priority) {
@@ -78,20 +87,21 @@ public record StreamRecord(long streamId, long trimSlot, long endSlot, String to
     }
 
     private ByteBuffer encodeObject(StoreClient store) {
-        StreamFooter.Builder footer = StreamFooter.newBuilder().setTrimSlot(trimSlot);
+        StreamFooter.Builder footer =
+                StreamFooter.newBuilder().setTrimSlot(trimSlot).setDurableSlot(durableSlot);
         if (hasEnded()) {
             footer.setEndSlot(endSlot);
         }
         return store.getFormat()
                 .encodeObject(
                         getKey(),
-                        StreamLayout.isZonal(streamId) ? ObjectType.STREAM : ObjectType.OVERFLOW_STREAM,
+                        ObjectType.OVERFLOW_STREAM,
                         List.of(),
                         footer.build().toByteString());
     }
 
     private StreamRecord withToken(String newToken) {
-        return new StreamRecord(streamId, trimSlot, endSlot, newToken);
+        return new StreamRecord(streamId, trimSlot, durableSlot, endSlot, newToken);
     }
 
     private String getKey() {

@@ -16,17 +16,18 @@ final class StreamTrimmer {
 
     private final StoreClient store;
     private final StreamWriter writer;
+    private final RecordPublisher publisher;
     private final Roots roots;
     private final Duration interval;
-    private StreamRecord record;
+
     private long sweptSlot;
     private long idleRoundCount;
     private int roundsUntilListing = ROUNDS_PER_LISTING;
 
-    StreamTrimmer(StoreClient store, StreamWriter writer, StreamRecord record, Roots roots, Duration interval) {
+    StreamTrimmer(StoreClient store, StreamWriter writer, RecordPublisher publisher, Roots roots, Duration interval) {
         this.store = store;
         this.writer = writer;
-        this.record = record;
+        this.publisher = publisher;
         this.roots = roots;
         this.interval = interval;
     }
@@ -39,12 +40,14 @@ final class StreamTrimmer {
 
     /** Deletion lags one round, so that a reader which has just located a block in a segment rarely misses it. */
     private void runRound() {
-        CompletableFuture.allOf(deleteSlots(record), readSuccessorCheckpoints().thenCompose(ignored -> publishTrim()))
+        CompletableFuture.allOf(
+                        deleteSlots(publisher.getRecord()),
+                        readSuccessorCheckpoints().thenRun(() -> publisher.raiseTrimSlot(writer.findFirstNeededSlot())))
                 .whenComplete((ignored, error) -> {
                     if (error != null && !store.isClosed()) {
                         LOGGER.warn(
                                 "Trimming of '{}' will be retried: {}",
-                                StreamLayout.getSlotPrefix(record.streamId()),
+                                StreamLayout.getSlotPrefix(writer.getStreamId()),
                                 Futures.unwrapCause(error).toString());
                     }
                     scheduleRound();
@@ -56,16 +59,6 @@ final class StreamTrimmer {
         return Futures.collectResults(writer.listReleasedChannels().stream()
                 .map(channel -> roots.readCheckpoint(store, channel.getShard()).thenAccept(channel::recordCheckpoint))
                 .toList());
-    }
-
-    private CompletableFuture<Void> publishTrim() {
-        long trimSlot = writer.findFirstNeededSlot();
-        if (trimSlot <= record.trimSlot()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return record.publishTrim(store, trimSlot)
-                .thenAccept(swapped -> swapped.ifPresentOrElse(
-                        confirmed -> record = confirmed, () -> writer.stopWriting("another process ended it")));
     }
 
     /** An abandoned copy can arrive after its deletion (R1). So an empty stream is listed at doubling ages, and any other rarely. */

@@ -62,6 +62,7 @@ public final class StreamWriter {
 
     private @Nullable CompletableFuture<Void> lastCheck;
     private @Nullable Cancellable cutTimer;
+    private Runnable progressListener = () -> {};
 
     /** Writes the stream {@code streamId}, whose record exists. It closes {@code store} when it stops. */
     public StreamWriter(StoreClient store, long streamId, WritePolicy policy) {
@@ -143,6 +144,11 @@ public final class StreamWriter {
     /** Runs on the event loop. See {@link Slots#deleteWrittenSlots}. */
     CompletableFuture<Void> deleteWrittenSlots(long endSlot) {
         return slots.deleteWrittenSlots(endSlot);
+    }
+
+    /** Runs {@code listener} on the event loop after each confirmed write. Call it before the first channel opens. */
+    void setProgressListener(Runnable listener) {
+        progressListener = listener;
     }
 
     boolean hasStopped() {
@@ -313,6 +319,7 @@ public final class StreamWriter {
             segment.proofs.forEach(proof -> proof.complete(null));
             segment.written.complete(null);
         }
+        progressListener.run();
         if (inFlight.isEmpty()) {
             cancelCut();
         }

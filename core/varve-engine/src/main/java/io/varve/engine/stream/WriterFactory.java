@@ -134,7 +134,9 @@ final class WriterFactory {
                         .sorted()
                         .toArray()[StreamZones.QUORUM_SIZE - 1];
         StreamWriter writer = new StreamWriter(store, record.streamId(), options.writePolicy(), latencyNanos);
-        new StreamTrimmer(store, writer, record, roots, options.trimInterval()).scheduleRound();
+        RecordPublisher publisher = new RecordPublisher(store, writer, record);
+        writer.setProgressListener(publisher::publishProgress);
+        new StreamTrimmer(store, writer, publisher, roots, options.trimInterval()).scheduleRound();
         if (!zones.isEmpty()) {
             zoneMonitor.watchStream(writer, zones);
         }

@@ -95,27 +95,42 @@ final class ZonalSlots implements Slots {
 
     /** S9: another candidate can publish an earlier end, so {@code walker} must not take the included segments as durable. */
     @Override
-    public CompletableFuture<Long> sealSlots(long firstSlot, Walker walker) {
+    public CompletableFuture<Long> sealSlots(long firstSlot, Walker walker, CompletableFuture<TailListing> listing) {
         return StreamZones.requireSealAccess(store, streamId)
                 .thenCompose(ignored -> loadZones())
-                .thenCompose(zones -> sealBatch(zones, firstSlot));
+                .thenCompose(zones -> sealBatch(zones, firstSlot, listing));
     }
 
-    private CompletableFuture<Long> sealBatch(List<Zone> zones, long firstSlot) {
+    private CompletableFuture<Long> sealBatch(
+            List<Zone> zones, long firstSlot, CompletableFuture<TailListing> listing) {
         List<CompletableFuture<Boolean>> seals = LongStream.range(firstSlot, firstSlot + SEAL_BATCH_SIZE)
                 .mapToObj(slot -> sealKey(zones, StreamLayout.getSlotKey(streamId, slot)))
                 .toList();
-        return findSealedSlot(zones, firstSlot, seals.iterator());
+        return findSealedSlot(zones, firstSlot, seals.iterator(), listing);
     }
 
     private CompletableFuture<Long> findSealedSlot(
-            List<Zone> zones, long slot, Iterator<CompletableFuture<Boolean>> seals) {
+            List<Zone> zones,
+            long slot,
+            Iterator<CompletableFuture<Boolean>> seals,
+            CompletableFuture<TailListing> listing) {
         return seals.hasNext()
                 ? seals.next()
                         .thenCompose(isSealed -> isSealed
-                                ? CompletableFuture.completedFuture(slot)
-                                : findSealedSlot(zones, slot + 1, seals))
-                : sealBatch(zones, slot);
+                                ? listing.thenCompose(listed -> includeSingleCopy(listed, slot))
+                                : CompletableFuture.completedFuture(true))
+                        .thenCompose(isIncluded -> isIncluded
+                                ? findSealedSlot(zones, slot + 1, seals, listing)
+                                : CompletableFuture.completedFuture(slot))
+                : sealBatch(zones, slot, listing);
+    }
+
+    /** S15: one of the two sealed zones may have confirmed the segment before it was restored from a backup. */
+    private CompletableFuture<Boolean> includeSingleCopy(TailListing listing, long slot) {
+        return listing.findHolder(slot)
+                .map(holder -> copyToMainStore(holder, StreamLayout.getSlotKey(streamId, slot))
+                        .thenApply(Optional::isPresent))
+                .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
     /** Returns true if two zones hold a seal, or false once the segment survives the loss of a zone. */
@@ -128,14 +143,14 @@ final class ZonalSlots implements Slots {
                     createObject(zone, key, seal, vote)
                             .thenCompose(token -> token.isPresent()
                                     ? CompletableFuture.completedFuture(Optional.empty())
-                                    : readKey(zone.store(), key)));
+                                    : SingleStoreSlots.readWinner(zone.store(), key, key, suffixEstimator)));
         }
-        vote.tie.thenAccept(holder -> Futures.propagateResult(copyToMainStore(holder, key), vote.majority));
+        vote.tie.thenAccept(holder -> Futures.propagateResult(copyToMainStore(holder.store(), key), vote.majority));
         return vote.majority.thenApply(Optional::isEmpty);
     }
 
     /** Reads the segment twice, because the footer's checksum does not cover its blocks. */
-    private CompletableFuture<Optional<SegmentFooter>> copyToMainStore(Zone holder, String key) {
+    private CompletableFuture<Optional<SegmentFooter>> copyToMainStore(StoreClient holder, String key) {
         return readWholeObject(holder, key)
                 .thenCombine(readWholeObject(holder, key), (first, second) -> {
                     if (!first.equals(second) || first.bytes().remaining() != first.objectSize()) {
@@ -155,9 +170,8 @@ final class ZonalSlots implements Slots {
                 });
     }
 
-    private static CompletableFuture<StoredObject> readWholeObject(Zone zone, String key) {
-        return zone.store()
-                .readObject(key, ByteRange.all(), Priority.FOREGROUND, Function.identity())
+    private static CompletableFuture<StoredObject> readWholeObject(StoreClient holder, String key) {
+        return holder.readObject(key, ByteRange.all(), Priority.FOREGROUND, Function.identity())
                 .thenApply(object -> object.orElseThrow(() -> newDeletedException(key)));
     }
 

@@ -17,6 +17,7 @@ public final class MutationDetector {
             StreamScenarioTest.class,
             SlowKeyScenarioTest.class,
             ZonalLogTest.class,
+            LostSegmentTest.class,
             IdentityScenarioTest.class,
             ZoneOwnershipTest.class,
             JobOutcomeTest.class,

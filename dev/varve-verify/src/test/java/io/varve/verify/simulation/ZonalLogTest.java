@@ -21,6 +21,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.Operation;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
 import io.varve.storage.memory.MemoryObjectStore;
 import io.varve.testkit.StoreConnection;
 import java.time.Duration;
@@ -50,9 +51,10 @@ final class ZonalLogTest extends StreamTestBase {
         CompletableFuture<Response> commit = leader.startCommit(0);
         runSeconds(1);
         assertThat(commit).isNotDone();
-        reader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
-        reader.zoneConnections.get(2).setFixedLatency(SLOW_LATENCY);
-        assertThat(awaitVersion(reader.startStoreRead(0))).isZero();
+        Host readOnly = new Host("");
+        readOnly.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+        readOnly.zoneConnections.get(2).setFixedLatency(SLOW_LATENCY);
+        assertThat(awaitVersion(readOnly.startStoreRead(0))).isZero();
 
         leader.zoneConnections.get(1).releaseRequests();
         assertThat(awaitVersion(commit)).isEqualTo(1);
@@ -69,6 +71,42 @@ final class ZonalLogTest extends StreamTestBase {
         zones.emptyZone(1);
         assertThat(awaitVersion(reader.startStoreRead(0))).isEqualTo(2);
         assertStoreIsIntact(2);
+    }
+
+    @Test
+    void takeoverKeepsSegmentThatRestoredZoneHasLost() {
+        commitAndRestoreZone();
+
+        environment.await(candidate.shards.get(0).takeOver(2));
+
+        assertThat(candidate.commitBlock(0)).isEqualTo(2);
+    }
+
+    @Test
+    void readerKeepsSegmentThatRestoredZoneHasLost() {
+        commitAndRestoreZone();
+        reader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+
+        assertThat(awaitVersion(reader.startStoreRead(0))).isEqualTo(1);
+    }
+
+    /** Like {@link #commitAndLoseCopy}, but zone 0 keeps its marker. The candidate is a standby that has missed the commit. */
+    private void commitAndRestoreZone() {
+        environment.await(leader.shards.get(0).encodeLogTail()).forEachRemaining(candidate.shards.get(0)::applyUpdate);
+        commitWithoutZoneTwo();
+        ObjectStore zone = zones.getStores().get(0).getObjects();
+        zone.delete(zone.list(StreamLayout.SLOT_PREFIX, null).join().entries().stream()
+                        .map(ListPage.Entry::key)
+                        .toList())
+                .join();
+    }
+
+    /** The leader dies before its stream record shows the commit's slot to be durable. */
+    private void commitWithoutZoneTwo() {
+        leader.connection.holdRequests("put .*");
+        leader.holdSlotWrites(2);
+        assertThat(leader.commitBlock(0)).isEqualTo(1);
+        leader.process.kill();
     }
 
     @Test
@@ -431,15 +469,14 @@ final class ZonalLogTest extends StreamTestBase {
         // Only the ids of zonal streams have this prefix.
         second.connection.holdRequests("put streams/7a6f.*");
         CompletableFuture<Leadership> takeover = second.startTakeover(0);
-        runSeconds(1);
+        runSeconds(3);
         // Otherwise its polls of the record would find the other end before its own swap fails.
         second.connection.holdRequests("(put|get) streams/7a6f.*");
         runSeconds(1);
         candidate.connection.holdRequests("put .*/root");
-        candidate.holdSlotWrites(0);
-        candidate.zoneConnections.get(0).setFixedLatency(SLOW_LATENCY);
+        candidate.zoneConnections.get(0).holdRequests(".*");
         candidate.startTakeover(0);
-        runSeconds(1);
+        runSeconds(2);
 
         second.connection.releaseRequests("put .*");
 
@@ -510,9 +547,7 @@ final class ZonalLogTest extends StreamTestBase {
 
     /** Leaves an acknowledged commit of a dead leader in zone 1 only, as the last segment. */
     private void commitAndLoseCopy() {
-        leader.holdSlotWrites(2);
-        assertThat(leader.commitBlock(0)).isEqualTo(1);
-        leader.process.kill();
+        commitWithoutZoneTwo();
         zones.emptyZone(0);
     }
 

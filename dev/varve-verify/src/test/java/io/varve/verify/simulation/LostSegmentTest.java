@@ -1,0 +1,204 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.format.LogExtent;
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
+import io.varve.engine.log.ShardLog;
+import io.varve.engine.shard.Leadership;
+import io.varve.engine.stream.StreamLayout;
+import io.varve.protocol.v1.Failure;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Response;
+import io.varve.storage.ByteRange;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** S14 and S15: a lost segment is not taken for the end of the log. */
+final class LostSegmentTest extends StreamTestBase {
+    private static final String CHECKPOINT_AND_RECORD_WRITES = "put .*/index/.*|put streams/.*";
+
+    private final Map<String, ByteBuffer> lostObjects = new TreeMap<>();
+    private final List<String> replicatedKeys = new ArrayList<>();
+
+    @Test
+    void recordRevealsLossOfAllSegments() {
+        first.holdCheckpoints();
+        commitBlocks(3);
+        runSeconds(1);
+        first.process.kill();
+        loseObjects(listSegmentKeys());
+
+        assertRefusedUntilRestored(second.startTakeover(0), 3);
+    }
+
+    @Test
+    void recordRevealsLossOfSegmentThatLaterOnesOvertook() {
+
+        String slowKey = findNextSlotKey();
+        first.connection.holdRequests("put .*/index/.*|put " + slowKey + "(-.*)?");
+        CompletableFuture<Response> slowCommit = first.startCommit(0);
+        environment.runFor(Duration.ofMillis(50));
+        CompletableFuture<Response> laterCommit = first.startCommit(0);
+        runSeconds(20);
+        List<String> laterKeys = listSegmentKeys();
+        first.connection.releaseRequests("put log/.*");
+        first.holdCheckpoints();
+        assertThat(List.of(awaitVersion(slowCommit), awaitVersion(laterCommit))).containsExactly(1L, 2L);
+        environment.runFor(Duration.ofMillis(150));
+        first.process.kill();
+        loseObjects(listSegmentKeys().stream()
+                .filter(key -> !laterKeys.contains(key))
+                .toList());
+
+        assertRefusedUntilRestored(second.startTakeover(0), 2);
+    }
+
+    @Test
+    void standbyFindsSegmentBeyondItsSeals() {
+        replicateCommit();
+        commitBlocks(20);
+        loseObjects(listUnreplicatedKeys());
+        commitBlocks(1);
+        first.process.kill();
+
+        assertRefusedUntilRestored(second.shards.get(0).takeOver(1), 22);
+    }
+
+    @Test
+    void standbyWaitsForSlowEvidence() {
+        replicateCommit();
+        commitBlocks(1);
+        loseObjects(listUnreplicatedKeys());
+        commitBlocks(4);
+        first.process.kill();
+        second.connection.holdRequests("(get|list) log/.*");
+        CompletableFuture<Leadership> takeover = second.shards.get(0).takeOver(1);
+        runSeconds(5);
+        second.connection.releaseRequests();
+
+        assertRefusedUntilRestored(takeover, 6);
+    }
+
+    @Test
+    void segmentThatRefusedSealIsNotSealedAfterItsLoss() {
+        replicateCommit();
+        commitBlocks(1);
+        first.process.kill();
+        List<String> keys = listUnreplicatedKeys();
+        second.connection.setFixedLatency(Duration.ofMillis(2));
+        second.connection.holdRequests("(get|list) log/.*");
+        CompletableFuture<Leadership> takeover = second.shards.get(0).takeOver(1);
+        // The read that starts beside the seal stays held, so only the read that settles the seal sees the segment.
+        environment.runFor(Duration.ofMillis(3));
+        second.connection.holdRequests("list log/.*");
+        second.connection.observeReads((key, object) -> {
+            if (keys.contains(key) && lostObjects.isEmpty()) {
+                second.connection.holdRequests("(list|put) log/.*");
+                loseObjects(keys);
+            }
+        });
+        runSeconds(1);
+        second.connection.releaseRequests();
+
+        assertRefusedUntilRestored(takeover, 2);
+    }
+
+    @Test
+    void readerThatHasJustSeenTheTailFindsSegmentBeyondItsProbes() {
+        first.connection.holdRequests(CHECKPOINT_AND_RECORD_WRITES);
+        awaitVersion(reader.startStoreRead(0));
+        commitBlocks(12);
+        loseObjects(listSegmentKeys());
+        commitBlocks(1);
+
+        assertReadIsRefused();
+    }
+
+    @Test
+    void hungListingDoesNotStallReaders() {
+        reader.connection.holdRequests("list log/.*");
+        CompletableFuture<Response> read = reader.startStoreRead(0);
+        environment.runFor(Duration.ofMillis(100));
+        reader.connection.releaseRequests("none");
+        runSeconds(3);
+
+        assertThat(read).isCompletedWithValueMatching(Response::hasSnapshot);
+    }
+
+    /** Makes {@code second} a standby that has version 1 and gets no further update. The stream record stays behind. */
+    private void replicateCommit() {
+        first.connection.holdRequests(CHECKPOINT_AND_RECORD_WRITES);
+        commitBlocks(1);
+        runSeconds(1);
+        environment.await(first.shards.get(0).encodeLogTail()).forEachRemaining(second.shards.get(0)::applyUpdate);
+        replicatedKeys.addAll(listSegmentKeys());
+    }
+
+    private List<String> listUnreplicatedKeys() {
+        return listSegmentKeys().stream()
+                .filter(key -> !replicatedKeys.contains(key))
+                .toList();
+    }
+
+    private String findNextSlotKey() {
+        LogExtent extent = environment
+                .await(new ShardLog(reader.store, 0).readRoot())
+                .extents()
+                .get(0);
+        return StreamLayout.getSlotKey(extent.getStreamId(), extent.getFirstSlot());
+    }
+
+    /** Also waits for the late copies of the last segment. */
+    private void commitBlocks(int commitCount) {
+        for (int index = 0; index < commitCount; index++) {
+            first.commitBlock(0);
+        }
+        environment.runFor(Duration.ofMillis(50));
+    }
+
+    private void loseObjects(List<String> keys) {
+        keys.forEach(key -> lostObjects.put(
+                key, objects.get(key, ByteRange.all()).join().orElseThrow().bytes()));
+        objects.delete(keys).join();
+    }
+
+    private String getFirstLostKey() {
+        StreamLayout.SlotId id = lostObjects.keySet().stream()
+                .map(key -> StreamLayout.parseSlotKey(key).orElseThrow())
+                .min(Comparator.comparingLong(StreamLayout.SlotId::slot))
+                .orElseThrow();
+        return StreamLayout.getSlotKey(id.streamId(), id.slot());
+    }
+
+    private void assertReadIsRefused() {
+        Failure failure = environment.await(reader.startStoreRead(0)).getFailure();
+        assertThat(failure.getCode()).isEqualTo(FailureCode.CORRUPT_DATA);
+        assertThat(failure.getMessage()).contains("'" + getFirstLostKey() + "'");
+    }
+
+    private void assertRefusedUntilRestored(CompletableFuture<Leadership> takeover, long acknowledgedVersion) {
+        runSeconds(30);
+        assertThat(takeover)
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withMessageContaining("'" + getFirstLostKey() + "'");
+        assertReadIsRefused();
+        assertThat(environment.await(Fsck.checkStore(objects, environment)).findings())
+                .extracting(FsckReport.Finding::key)
+                .containsExactly(getFirstLostKey());
+
+        objects.delete(List.copyOf(lostObjects.keySet())).join();
+        lostObjects.forEach((key, bytes) -> objects.putIfAbsent(key, bytes).join());
+        second.takeOver(0);
+        assertThat(second.commitBlock(0)).isEqualTo(acknowledgedVersion + 1);
+    }
+}
