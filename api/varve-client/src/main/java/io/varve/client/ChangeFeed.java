@@ -1,6 +1,5 @@
 package io.varve.client;
 
-import com.google.common.collect.Iterables;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Watch;
 import java.time.Duration;
@@ -37,7 +36,9 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
     /** Returns the last version returned. Pass it to {@link Database#watch} to continue in another process. */
     public synchronized long getLastVersion() {
         List<VersionInfo> received = lastPoll == null ? List.of() : lastPoll.getReceivedVersions();
-        return received.isEmpty() ? lastVersion : Iterables.getLast(received).version();
+        return received.isEmpty()
+                ? lastVersion
+                : received.get(received.size() - 1).version();
     }
 
     /** Returns the next versions as soon as there are any, or an empty list after about a second. */
