@@ -1,0 +1,29 @@
+# A feed skipped the versions of a poll that timed out
+
+Found by an independent test of the clients.
+
+## Symptom
+
+With `pollAsync().completeOnTimeout`, some feeds never returned a version.
+
+## Cause
+
+The feed advanced before its future completed.
+
+## Fix
+
+The position is derived from the future. It advances only if the future holds the page, and not if the last `get` timed out or its only
+dependent stage had ended. A new poll cancels the previous one. The other iterators of the client (listings, block scans and diffs) were
+read: each throws again after a failure.
+
+## Alternatives and mistakes
+
+The first version read the page twice, and still skipped in 7 of 71,816 feeds of that stress test.
+
+## Tests
+
+`ChangeFeedTest.nextPollReturnsVersionsOfAbandonedPoll` in the client. The race itself shows only under the stress test that found it.
+
+## Cost
+
+None.

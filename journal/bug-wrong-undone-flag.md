@@ -1,0 +1,31 @@
+# `undone` was true for rows that were present, and false for truncated ones
+
+Found by an independent test of the engine, and an independent check of recorded histories.
+
+## Symptom
+
+A commit that appended rows and created an empty table was undone after that table's metadata changed. The command then advised a new key,
+which doubles the rows. By a transaction's id or a refused run's id, a truncated commit was not undone.
+
+## Cause
+
+Truncation was inferred from block ids, which is exact only for a table that got blocks. The changed tables were looked up by the request's
+key or the commit's ledger entry, and not in the entry that had supplied the receipt.
+
+## Fix
+
+An outcome records which tables got blocks, and only those can be undone by a truncation. A table records the version that created it, so a
+drop with a re-creation is exact too. A transaction stores its changed tables. Outcomes of 0.3.0 use their manifest while it exists, and the
+old inference after it has expired.
+
+## Alternatives and mistakes
+
+Recording truncations, as suggested, would still report the commit as undone when only its empty table is truncated.
+
+## Tests
+
+`ReplayScenarioTest`, and the new `UndoneCheck` in the simulation.
+
+## Cost
+
+New fields `ChangedTables.has_added_blocks`, `TransactionEntry.changed_tables` and `created_version` of a table.
