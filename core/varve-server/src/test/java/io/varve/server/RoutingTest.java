@@ -98,16 +98,25 @@ class RoutingTest {
     void blockReadPostponesLogReplayOnlyWhileTheLeaderAnswersProbes() {
         CommitReceipt receipt = commitUncompressed(generateBytes(100)).getReceipt();
         String leaderAddress = cluster.getProcess(0).address;
+        String standbyAddress = cluster.getProcess(0)
+                .node
+                .getStatus()
+                .getShards(Requests.getShard(database, cluster.shardCount))
+                .getStandbyAddress();
+        // The limit below is that of a standby, which probes its leader more often than other candidates do.
+        int standbyIndex = cluster.getProcess(1).address.equals(standbyAddress) ? 1 : 2;
         long startNanos = cluster.environment.nanoTime();
         // Drops the forwarded read, but not the probe that follows it.
-        cluster.dropsRequest =
-                (from, to) -> to.equals(leaderAddress) && cluster.environment.nanoTime() - startNanos < 10_000_000;
-        assertThat(readBlock(1, receipt).hasBlockContent()).isTrue();
+        String readerAddress = cluster.getProcess(3 - standbyIndex).address;
+        AtomicInteger requestCount = new AtomicInteger();
+        cluster.dropsRequest = (from, to) ->
+                from.equals(readerAddress) && to.equals(leaderAddress) && requestCount.getAndIncrement() == 0;
+        assertThat(readBlock(3 - standbyIndex, receipt).hasBlockContent()).isTrue();
         long pauseNanos = cluster.environment.nanoTime();
         assertThat(Duration.ofNanos(pauseNanos - startNanos).toMillis()).isBetween(1000L, 2000L);
 
         cluster.isolateNode(0);
-        assertThat(readBlock(2, receipt).hasBlockContent()).isTrue();
+        assertThat(readBlock(standbyIndex, receipt).hasBlockContent()).isTrue();
         assertThat(Duration.ofNanos(cluster.environment.nanoTime() - pauseNanos).toMillis())
                 .isLessThan(400);
     }

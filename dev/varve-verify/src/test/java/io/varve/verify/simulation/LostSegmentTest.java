@@ -8,10 +8,12 @@ import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.shard.Leadership;
 import io.varve.engine.stream.StreamLayout;
+import io.varve.engine.stream.StreamRecord;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
 import io.varve.storage.ByteRange;
+import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** S14 and S15: a lost segment is not taken for the end of the log. */
@@ -43,7 +46,8 @@ final class LostSegmentTest extends StreamTestBase {
     @Test
     void recordRevealsLossOfSegmentThatLaterOnesOvertook() {
 
-        String slowKey = findNextSlotKey();
+        LogExtent extent = readExtent();
+        String slowKey = StreamLayout.getSlotKey(extent.getStreamId(), extent.getFirstSlot());
         first.connection.holdRequests("put .*/index/.*|put " + slowKey + "(-.*)?");
         CompletableFuture<Response> slowCommit = first.startCommit(0);
         environment.runFor(Duration.ofMillis(50));
@@ -60,6 +64,24 @@ final class LostSegmentTest extends StreamTestBase {
                 .toList());
 
         assertRefusedUntilRestored(second.startTakeover(0), 2);
+    }
+
+    @Test
+    void recordCoversEachAcknowledgedSlotSoon() {
+        Duration writeLatency = Duration.ofMillis(40);
+        first.connection.setFixedLatency(writeLatency);
+        first.holdCheckpoints();
+        LogExtent extent = readExtent();
+        for (int commitCount = 3; commitCount <= 30; commitCount += 3) {
+            IntStream.range(0, 3).forEach(index -> first.commitBlock(0));
+            environment.runFor(writeLatency.plusMillis(100));
+            String key = StreamLayout.getRecordKey(extent.getStreamId());
+            StoredObject record = objects.get(key, ByteRange.all()).join().orElseThrow();
+
+            assertThat(StreamRecord.parseFooter(StoreInvariants.decodeFooter(key, record))
+                            .getDurableSlot())
+                    .isGreaterThanOrEqualTo(extent.getFirstSlot() + commitCount);
+        }
     }
 
     @Test
@@ -149,12 +171,11 @@ final class LostSegmentTest extends StreamTestBase {
                 .toList();
     }
 
-    private String findNextSlotKey() {
-        LogExtent extent = environment
+    private LogExtent readExtent() {
+        return environment
                 .await(new ShardLog(reader.store, 0).readRoot())
                 .extents()
                 .get(0);
-        return StreamLayout.getSlotKey(extent.getStreamId(), extent.getFirstSlot());
     }
 
     /** Also waits for the late copies of the last segment. */

@@ -8,8 +8,11 @@ import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
+import io.varve.engine.log.ShardLog;
 import io.varve.engine.shard.Leadership;
 import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.Priority;
 import io.varve.engine.store.ZoneOpener;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamRecord;
@@ -107,6 +110,22 @@ final class ZonalLogTest extends StreamTestBase {
         leader.holdSlotWrites(2);
         assertThat(leader.commitBlock(0)).isEqualTo(1);
         leader.process.kill();
+    }
+
+    @Test
+    void recordsHaveTheTypeThatOldReleaseRefuses() {
+        long streamId = environment
+                .await(new ShardLog(reader.store, 0).readRoot())
+                .extents()
+                .get(0)
+                .getStreamId();
+
+        assertThat(StreamLayout.isZonal(streamId)).isTrue();
+        assertThat(environment
+                        .await(reader.store.readFooter(StreamLayout.getRecordKey(streamId), 64, Priority.FOREGROUND))
+                        .orElseThrow()
+                        .type())
+                .isEqualTo(ObjectType.OVERFLOW_STREAM);
     }
 
     @Test
