@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that meet a handover, a second fault or a node with a special role. In virtual time. */
@@ -79,12 +80,12 @@ class CompoundFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void leadersUnderPressureAnswerReadsWhileNoLogCanBeWritten(long seed) {
+    @CsvSource({"1, 2, 3000", "2, 2, 3000", "1, 4, 4000"})
+    void leadersUnderPressureAnswerReadsWhileNoLogCanBeWritten(long seed, int busyLoopCount, long maxReadMillis) {
         VirtualCluster cluster = VirtualCluster.startBalanced(seed, 3, 6);
         VirtualLoad load = new VirtualLoad(cluster);
         for (VirtualProcess process : cluster.processes.values()) {
-            startBusyLoops(cluster, process, 2);
+            startBusyLoops(cluster, process, busyLoopCount);
         }
         load.runFor(Duration.ofSeconds(3));
         load.clearLatencies();
@@ -94,7 +95,7 @@ class CompoundFaultTest {
         cluster.processes.values().forEach(process -> process.isLogFailing = false);
         load.runFor(Duration.ofSeconds(3));
 
-        assertThat(load.awaitMaxReadMillis()).isLessThan(3000);
+        assertThat(load.awaitMaxReadMillis()).isLessThan(maxReadMillis);
     }
 
     @ParameterizedTest
@@ -107,7 +108,7 @@ class CompoundFaultTest {
         load.runFor(Duration.ofSeconds(1));
 
         cluster.getProcess(0).isLogFailing = true;
-        load.runFor(Duration.ofSeconds(10));
+        load.runFor(Duration.ofSeconds(6));
 
         assertThat(VirtualCluster.getLeaderIds(cluster.getProcess(3)))
                 .doesNotContain(cluster.getProcess(0).node.getId());

@@ -112,7 +112,7 @@ class StandbyTest {
         cluster.getProcess(1).storeSlowdown = 0.1;
         cluster.getProcess(0).kill();
 
-        cluster.environment.runFor(Duration.ofMillis(70));
+        cluster.environment.runFor(Duration.ofMillis(100));
 
         // It led two, and is the standby of one or both of the killed node's.
         assertThat(cluster.countLedShards(1)).isEqualTo(2 + standbyCount);

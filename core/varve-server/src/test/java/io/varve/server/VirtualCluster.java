@@ -47,6 +47,9 @@ final class VirtualCluster {
     /** Drops only requests, like a firewall that blocks connections in one direction. */
     BiPredicate<String, String> dropsRequest = (from, to) -> false;
 
+    /** Resets the connections of requests and responses, like a firewall that rejects them. */
+    BiPredicate<String, String> resetsMessage = (from, to) -> false;
+
     /** The extra delay of a message. */
     ToLongFunction<Message> extraDelayNanos = message -> 0;
 
@@ -74,6 +77,10 @@ final class VirtualCluster {
                 message -> 0,
                 message -> dropsMessage.test(message.source(), message.destination())
                         || (!message.isResponse() && dropsRequest.test(message.source(), message.destination())));
+        faults.addRule(
+                MessageFault.RESET,
+                message -> 0,
+                message -> resetsMessage.test(message.source(), message.destination()));
         faults.addRule(MessageFault.DELAY, message -> extraDelayNanos.applyAsLong(message), message -> true);
     }
 

@@ -3,6 +3,8 @@ package io.varve.server.membership;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Member;
 import io.varve.protocol.v1.NodeDescriptor;
+import io.varve.protocol.v1.PeerRequest;
+import io.varve.protocol.v1.Probe;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,9 +51,10 @@ final class FailureDetector {
     /**
      * The failure of the latest probe round, which began at {@code startMillis}.
      *
+     * @param hasExited whether the closed connection shows that the process has ended, and not that this node is cut off
      * @param majorityMargin the members that this node reached at the end of the round, minus all others
      */
-    record Suspicion(boolean isClosed, long majorityMargin, long startMillis) {}
+    record Suspicion(boolean isClosed, boolean hasExited, long majorityMargin, long startMillis) {}
 
     private final ControlLoop loop;
     private final ClusterView view;
@@ -61,10 +64,14 @@ final class FailureDetector {
     /** Nodes that took a shard by force and have not answered a probe since. */
     private final Set<String> preemptorIds = new TreeSet<>();
 
+    /** Members whose exit a majority, or a new process at their address, has confirmed. They count for no side of a partition. */
+    private final Set<String> exitedIds = new TreeSet<>();
+
     /** For each overdue target: how long its answer was overdue at the latest check, less its grace period. */
     private final Map<String, Long> overdueMillisById = new HashMap<>();
 
     private long lastProbeMillis;
+    private long nextPingMillis;
     private long lastTickMillis;
     private long lastResumeMillis;
 
@@ -92,6 +99,7 @@ final class FailureDetector {
             target.pendingStep.cancel();
             targets.remove(id);
         });
+        exitedIds.removeIf(id -> view.getMember(id) == null || (view.isLive(id) && !targets.containsKey(id)));
         preemptorIds.removeIf(id -> view.getMember(id) == null && !targets.containsKey(id));
     }
 
@@ -125,6 +133,17 @@ final class FailureDetector {
         }
     }
 
+    /** Finds this node's side of a partition within one round trip, without the hold and the witnesses of a round. */
+    private void pingTargets() {
+        long nowMillis = loop.getUptimeMillis();
+        if (nowMillis >= nextPingMillis) {
+            nextPingMillis = nowMillis + timeoutMillis / 4;
+            targets.values().stream()
+                    .filter(target -> target.isLive() && !target.isDisconnected())
+                    .forEach(Target::sendPing);
+        }
+    }
+
     private void detectOwnPause() {
         long nowMillis = loop.getUptimeMillis();
         if (nowMillis - lastTickMillis > PAUSE_THRESHOLD_MILLIS) {
@@ -141,18 +160,32 @@ final class FailureDetector {
     private long estimateMajorityMargin(long roundStartMillis) {
         long sinceMillis = loop.getUptimeMillis() - timeoutMillis * 3 / 4;
         double reachedFraction = targets.values().stream()
-                .filter(Target::isLive)
+                .filter(target -> target.isLive() && !exitedIds.contains(target.node.getId()))
                 // The answer to an earlier probe arrives even if this node can no longer send.
-                .mapToInt(target ->
-                        target.lastAnswerMillis >= sinceMillis && target.answeredStartMillis >= roundStartMillis
-                                ? 1
-                                : 0)
+                .mapToInt(target -> !target.isDisconnected()
+                                && target.reachedMillis >= sinceMillis
+                                && target.answeredStartMillis >= roundStartMillis
+                        ? 1
+                        : 0)
                 .average()
                 .orElse(0);
-        int liveCount = view.getLiveMembers().size();
+        long liveCount = view.getLiveMembers().size()
+                - exitedIds.stream().filter(view::isLive).count();
         return 2 * (1 + Math.round(reachedFraction * (liveCount - 1)))
                 - liveCount
-                - view.getUnreachableNodes().size();
+                - view.getUnreachableNodes().stream()
+                        .filter(node -> !exitedIds.contains(node.getId()))
+                        .count();
+    }
+
+    /** One member that is merely late must not delay the takeover from a killed leader. */
+    private boolean hasLateWitness(long sinceMillis) {
+        return targets.values().stream()
+                .anyMatch(target -> target.isLive()
+                        && target.hasAnswered()
+                        && !target.isDisconnected()
+                        && target.suspicion == null
+                        && target.answeredStartMillis < sinceMillis);
     }
 
     void recordActivity(String id, long timeMillis) {
@@ -222,6 +255,12 @@ final class FailureDetector {
         /** When the last answered round began. */
         long answeredStartMillis = Long.MIN_VALUE;
 
+        /** When a round or a ping was last answered. */
+        long reachedMillis = Long.MIN_VALUE;
+
+        /** When a connection first failed after the last answer. */
+        long disconnectMillis = Long.MAX_VALUE;
+
         long lastActivityMillis = Long.MIN_VALUE;
 
         /** The decaying maximum of the delays of answers, as of {@link #lastAnswerMillis}. */
@@ -233,6 +272,36 @@ final class FailureDetector {
 
         boolean isHighPriority() {
             return rate == ProbeRate.STANDBY || rate == ProbeRate.CANDIDATE;
+        }
+
+        boolean isDisconnected() {
+            return disconnectMillis != Long.MAX_VALUE;
+        }
+
+        void recordDisconnect() {
+            if (!isDisconnected()) {
+                disconnectMillis = loop.getUptimeMillis();
+                pingTargets();
+            }
+        }
+
+        void recordContact(long startMillis) {
+            answeredStartMillis = Math.max(answeredStartMillis, startMillis);
+            reachedMillis = loop.getUptimeMillis();
+            exitedIds.remove(node.getId());
+            disconnectMillis = Long.MAX_VALUE;
+        }
+
+        void sendPing() {
+            long startMillis = loop.getUptimeMillis();
+            loop.callPeer(
+                    node, PeerRequest.newBuilder().setProbe(Probe.getDefaultInstance()), timeoutMillis, response -> {
+                        if (response.getPeer().getAccepted()) {
+                            recordContact(startMillis);
+                        } else if (ProbeRound.isConnectionFailure(response)) {
+                            recordDisconnect();
+                        }
+                    });
         }
 
         boolean hasAnswered() {
@@ -296,6 +365,7 @@ final class FailureDetector {
                     node,
                     (isShort ? 1 : MAX_TIMEOUT_FACTOR) * timeoutMillis + getGraceMillis(),
                     this::chooseWitnesses,
+                    this::recordDisconnect,
                     result -> finishRound(result, startMillis, member));
             pendingStep = round::cancel;
             round.start(holdMillis);
@@ -305,14 +375,11 @@ final class FailureDetector {
             detectOwnPause();
             isShortRoundRunning = false;
             if (result == ProbeRound.Result.ANSWERED || result == ProbeRound.Result.ANSWERED_WITNESS) {
-                answeredStartMillis = startMillis;
+                recordContact(startMillis);
                 recordAnswer(result == ProbeRound.Result.ANSWERED);
             } else if (startMillis >= lastResumeMillis) {
-                // After timeouts, an immediate failure may come from the transport's reconnection backoff.
-                boolean isClosed = result == ProbeRound.Result.CLOSED && (suspicion == null || suspicion.isClosed());
-                long margin = result == ProbeRound.Result.UNCONFIRMED ? -1 : estimateMajorityMargin(startMillis);
-                suspicion = new Suspicion(isClosed, margin, startMillis);
-                if (member != null && (isClosed || (margin >= 0 && !isActive()))) {
+                suspicion = createSuspicion(result, startMillis);
+                if (member != null && (suspicion.hasExited() || (suspicion.majorityMargin() >= 0 && !isActive()))) {
                     view.mergeMember(member.toBuilder()
                             .setState(Member.State.UNREACHABLE)
                             .build());
@@ -324,6 +391,28 @@ final class FailureDetector {
             } else {
                 pendingStep = loop.schedule(loop.addJitter(rate.intervalMillis), () -> startRound(0));
             }
+        }
+
+        Suspicion createSuspicion(ProbeRound.Result result, long startMillis) {
+            if (result == ProbeRound.Result.REPLACED
+                    || node.getAddress().equals(view.getSelf().getAddress())) {
+                exitedIds.add(node.getId());
+                preemptorIds.remove(node.getId());
+                return new Suspicion(true, true, 0, startMillis);
+            }
+            // After timeouts, an immediate failure may come from the transport's reconnection backoff.
+            boolean isClosed = result == ProbeRound.Result.CLOSED && (suspicion == null || suspicion.isClosed());
+            // A round with a closed connection is too short for other nodes to answer within it.
+            long sinceMillis = result == ProbeRound.Result.CLOSED ? disconnectMillis : startMillis;
+            long margin = result == ProbeRound.Result.UNCONFIRMED ? -1 : estimateMajorityMargin(sinceMillis);
+            boolean hasMajority = margin >= 0
+                    || (margin == -1
+                            && loop.getUptimeMillis() - sinceMillis >= timeoutMillis / 10
+                            && hasLateWitness(sinceMillis));
+            if (isClosed && margin > 0) {
+                exitedIds.add(node.getId());
+            }
+            return new Suspicion(isClosed, isClosed && hasMajority, margin, startMillis);
         }
 
         /** Prefers nodes that answer this node's probes. */

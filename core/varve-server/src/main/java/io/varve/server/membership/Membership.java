@@ -11,6 +11,7 @@ import io.varve.protocol.v1.ViewEntries;
 import io.varve.server.membership.FailureDetector.ProbeRate;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +31,7 @@ public final class Membership {
     private final Heartbeat heartbeat;
     private final NodeDirectory directory;
     private final FailureDetector detector;
+    private boolean haveSuspectsStopped;
 
     public Membership(
             ControlLoop loop,
@@ -79,6 +81,20 @@ public final class Membership {
     /** Finds unresponsive nodes, and notices a pause of this process. Must run at least every 50 ms. */
     public void checkProbes() {
         detector.checkTargets();
+        List<String> suspectedIds = detector.getSuspectedIds();
+        haveSuspectsStopped = directory.haveAllStopped(suspectedIds);
+        if (haveSuspectsStopped) {
+            suspectedIds.forEach(this::excludeIfClosed);
+        }
+    }
+
+    private void excludeIfClosed(String id) {
+        Member member = view.getMember(id);
+        FailureDetector.Suspicion suspicion = detector.getSuspicion(id);
+        if (member != null && suspicion != null && suspicion.isClosed()) {
+            view.mergeMember(
+                    member.toBuilder().setState(Member.State.UNREACHABLE).build());
+        }
     }
 
     /** Returns whether this node probes node {@code id}, and an answer is overdue. It precedes {@link #hasFailed}. */
@@ -160,13 +176,13 @@ public final class Membership {
                 || (!suspicion.isClosed() && detector.isActive(id))) {
             return false;
         }
-        if (directory.isExpired(id)) {
+        if (directory.isExpired(id) || (suspicion.isClosed() && haveSuspectsStopped)) {
             return true;
         }
         if (detector.isPreemptor(id)) {
             return suspicion.majorityMargin() > 0;
         }
-        return suspicion.isClosed() || suspicion.majorityMargin() >= 0;
+        return suspicion.hasExited() || suspicion.majorityMargin() >= 0;
     }
 
     public void answerProbe(Probe probe, Consumer<PeerResponse.Builder> responder) {

@@ -31,6 +31,9 @@ final class NodeDirectory {
     private static final long PROBE_TIMEOUT_MILLIS = 3000;
     private static final int MISSED_HEARTBEAT_COUNT = 3;
 
+    /** With a quarter of an interval, this exceeds one interval in a small cluster, and spans ten writes in a large one. */
+    private static final long MIN_UNCHANGED_MILLIS = 2000;
+
     private final ControlLoop loop;
     private final ClusterView view;
     private final StoreClient store;
@@ -143,9 +146,17 @@ final class NodeDirectory {
         return observation != null && observation.isExpired;
     }
 
+    /** Returns whether the records of {@code ids} show a crash of all those nodes. One of several running nodes would have written. */
+    boolean haveAllStopped(List<String> ids) {
+        return ids.stream()
+                .map(observations::get)
+                .allMatch(observation -> observation != null && (observation.isExpired || observation.isUnchanged));
+    }
+
     private void updateObservation(String id, Observation observation, Optional<NodeRecord> record) {
         if (record.isPresent() && record.get().getSequence() != observation.sequence) {
-            if (observation.sequence != 0 && view.getMember(id) == null) {
+            observation.hasChanged |= observation.sequence != 0;
+            if (observation.hasChanged && view.getMember(id) == null) {
                 view.mergeMember(
                         Member.newBuilder().setNode(record.get().getNode()).build());
             }
@@ -158,6 +169,11 @@ final class NodeDirectory {
                 || (heartbeat.getConfirmedCount() - observation.ownHeartbeatCount >= MISSED_HEARTBEAT_COUNT
                         && loop.getUptimeMillis() - observation.changeMillis
                                 >= (long) MISSED_HEARTBEAT_COUNT * record.get().getHeartbeatIntervalMs());
+        observation.isUnchanged = record.isPresent()
+                && !observation.hasChanged
+                && heartbeat.getConfirmedCount() > observation.ownHeartbeatCount
+                && loop.getUptimeMillis() - observation.changeMillis
+                        >= MIN_UNCHANGED_MILLIS + record.get().getHeartbeatIntervalMs() / 4;
         if (!observation.isExpired) {
             return;
         }
@@ -179,5 +195,7 @@ final class NodeDirectory {
         long ownHeartbeatCount;
         boolean isReading;
         boolean isExpired;
+        boolean hasChanged;
+        boolean isUnchanged;
     }
 }

@@ -19,8 +19,10 @@ final class ProbeRound {
         ANSWERED,
         /** The node answered a witness. */
         ANSWERED_WITNESS,
-        /** The address refused the connection, or another process answered there. */
+        /** The address refused the connection. The process has ended, or a firewall rejects this node. */
         CLOSED,
+        /** Another process answered at the address. */
+        REPLACED,
         /** A witness failed too, or no other node could be one. */
         TIMED_OUT,
         /** No witness responded, so this node may be the one that is partitioned. */
@@ -32,6 +34,7 @@ final class ProbeRound {
     private final NodeDescriptor target;
     private final long timeoutMillis;
     private final Supplier<List<NodeDescriptor>> witnessSupplier;
+    private final Runnable disconnectListener;
     private final Consumer<Result> listener;
     private Cancellable timer = () -> {};
     private boolean hasAskedWitnesses;
@@ -45,7 +48,9 @@ final class ProbeRound {
             NodeDescriptor target,
             long timeoutMillis,
             Supplier<List<NodeDescriptor>> witnessSupplier,
+            Runnable disconnectListener,
             Consumer<Result> listener) {
+        this.disconnectListener = disconnectListener;
         this.loop = loop;
         this.view = view;
         this.target = target;
@@ -73,8 +78,11 @@ final class ProbeRound {
 
         loop.callPeer(target, PeerRequest.newBuilder().setProbe(probe), holdMillis + timeoutMillis, response -> {
             view.mergeEntries(response.getPeer().getEntries());
+            if (!isFinished && isConnectionFailure(response)) {
+                disconnectListener.run();
+            }
             if (response.hasPeer()) {
-                finishRound(response.getPeer().getWrongReceiver() ? Result.CLOSED : Result.ANSWERED);
+                finishRound(response.getPeer().getWrongReceiver() ? Result.REPLACED : Result.ANSWERED);
             } else if (isFirstAttempt && Failures.hasCode(response, FailureCode.CONNECTION_LOST)) {
                 // Only a failure to reconnect distinguishes a dead process from a reset connection.
                 sendProbe(0, false);
@@ -94,7 +102,7 @@ final class ProbeRound {
         });
     }
 
-    private static boolean isConnectionFailure(Response response) {
+    static boolean isConnectionFailure(Response response) {
         return Failures.hasCode(response, FailureCode.UNREACHABLE)
                 || Failures.hasCode(response, FailureCode.CONNECTION_LOST);
     }

@@ -26,15 +26,24 @@ final class Evictor {
     private static final int NODES_PER_EVICTION = 4;
 
     /** After this long, even the risk of overloading the rest is better than waiting. */
-    static final long MAX_IMPAIRMENT_MILLIS = 8000;
+    private static final long MAX_IMPAIRMENT_MILLIS = 8000;
 
     private static final long RETRY_MILLIS = 500;
+
+    /** A node is evicted once the store has worked for this node for so long in all, whatever delays it had in between. */
+    private static final long MAX_DEFERRAL_MILLIS = 5000;
+
+    /** A slower check of the store counts as an outage. */
+    private static final long MAX_CHECK_MILLIS = 2000;
+
+    private record Deferral(BooleanSupplier isStillDue, long durationMillis) {}
 
     private final ControlLoop loop;
     private final ClusterView view;
     private final Heartbeat heartbeat;
     private final NodeReports reports;
     private final Map<String, Long> impairmentStartMillis = new HashMap<>();
+    private final Map<String, Deferral> deferrals = new HashMap<>();
     private long nextAttemptMillis;
 
     Evictor(ControlLoop loop, ClusterView view, Heartbeat heartbeat, NodeReports reports) {
@@ -50,6 +59,10 @@ final class Evictor {
                 .map(member -> member.getNode().getId())
                 .toList();
         impairmentStartMillis.keySet().retainAll(ids);
+        deferrals
+                .entrySet()
+                .removeIf(entry -> placement.getNodeWeight(entry.getKey()) == 0
+                        || !entry.getValue().isStillDue().getAsBoolean());
         long nowMillis = loop.getUptimeMillis();
         for (String id : ids) {
             long startMillis = impairmentStartMillis.computeIfAbsent(id, ignored -> nowMillis);
@@ -101,9 +114,17 @@ final class Evictor {
             return;
         }
         nextAttemptMillis = Long.MAX_VALUE;
+        long startMillis = loop.getUptimeMillis();
         loop.awaitResult("verify the store", heartbeat.verifyStoreHealth(), isHealthy -> {
             nextAttemptMillis = loop.getUptimeMillis() + RETRY_MILLIS;
-            if (isHealthy.orElse(false) && isStillDue.getAsBoolean()) {
+            long deferralMillis =
+                    deferrals.getOrDefault(id, new Deferral(isStillDue, 0)).durationMillis();
+            if (loop.getUptimeMillis() - startMillis < MAX_CHECK_MILLIS
+                    && !view.isStoreImpaired(view.getSelf().getId())) {
+                deferralMillis += nextAttemptMillis - startMillis;
+                deferrals.put(id, new Deferral(isStillDue, deferralMillis));
+            }
+            if ((isHealthy.orElse(false) || deferralMillis >= MAX_DEFERRAL_MILLIS) && isStillDue.getAsBoolean()) {
                 evictNode(id, reason);
             }
         });

@@ -17,6 +17,7 @@ import io.varve.server.routing.ShardRoute;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class ShardController {
     /** On a slow link, the target gets the last updates sooner from the store. */
     private static final long LAST_UPDATE_TIMEOUT_MILLIS = 50;
 
+    private static final long MAX_RETAKE_MILLIS = 3000;
     private static final long LOST_ROOT_INTERVAL_MILLIS = 100;
     private static final long PARTITION_ROOT_INTERVAL_MILLIS = 500;
 
@@ -66,6 +68,9 @@ final class ShardController {
 
     /** The last epoch that this node gave up voluntarily. */
     private long releasedEpoch;
+
+    /** When the takeover from this node's own ended epoch should have succeeded. */
+    private long retakeDueMillis = Long.MAX_VALUE;
 
     private ShardStatus countedStatus;
     private long voluntaryStopCountAtTakeover;
@@ -131,9 +136,14 @@ final class ShardController {
         return state == LeaderState.NOT_LEADING;
     }
 
+    /** A node that cannot take its own shard again has a stalled log too, unless the cause is damage that stops every node. */
     long getWriteStallNanos() {
-        return state == LeaderState.LEADING || state == LeaderState.HANDING_OVER
-                ? shard.getStatus().writeStallNanos()
+        if (state == LeaderState.LEADING || state == LeaderState.HANDING_OVER) {
+            return shard.getStatus().writeStallNanos();
+        }
+        return retakeDueMillis < loop.getUptimeMillis()
+                        && route.getTakeoverFailure().isEmpty()
+                ? TimeUnit.MILLISECONDS.toNanos(loop.getUptimeMillis() - retakeDueMillis)
                 : 0;
     }
 
@@ -175,6 +185,7 @@ final class ShardController {
             return;
         }
         leaderChangeMillis = loop.getUptimeMillis();
+        retakeDueMillis = Long.MAX_VALUE;
         takeoverTimer.clearFailure();
         if (view.isSelf(leader.getNode())) {
             return;
@@ -267,6 +278,9 @@ final class ShardController {
         }
         takeover = new CompletableFuture<>();
         long startMillis = loop.getUptimeMillis();
+        if (view.isSelf(leader.getNode())) {
+            retakeDueMillis = Math.min(retakeDueMillis, startMillis + MAX_RETAKE_MILLIS);
+        }
         voluntaryStopCountAtTakeover = streams.getVoluntaryStopCount();
         var attempt = starter.get().whenComplete((result, error) -> route.recordTakeover(error));
         loop.awaitResult("take over shard " + index, attempt, result -> {

@@ -60,7 +60,7 @@ public final class ShardRoute {
                 : "";
     }
 
-    String getTakeoverFailure() {
+    public String getTakeoverFailure() {
         return takeoverFailure;
     }
 

@@ -26,7 +26,8 @@ public final class FlowController {
     private static final long EXPIRY_INTERVAL_NANOS = Window.SHED_EXPIRY_NANOS / 6;
 
     private final DeadlineQueue deadlines;
-    private final RetryBudget retryBudget;
+    private final RetryBudget mutationBudget;
+    private final RetryBudget readBudget;
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
 
@@ -36,11 +37,13 @@ public final class FlowController {
     public FlowController(DeadlineQueue deadlines, long maxPendingBytes) {
         this.deadlines = deadlines;
         this.maxPendingBytes = maxPendingBytes;
-        retryBudget = new RetryBudget(deadlines);
+        mutationBudget = new RetryBudget(deadlines);
+        readBudget = new RetryBudget(deadlines);
     }
 
-    public RetryBudget getRetryBudget() {
-        return retryBudget;
+    /** Reads have their own budget, because they must continue while an outage of the log uses up that of mutations. */
+    public RetryBudget getRetryBudget(Request request) {
+        return Requests.getKind(request) == Requests.Kind.READ ? readBudget : mutationBudget;
     }
 
     /** Reserves memory for {@code request} until {@code response} completes. Returns why it must not be sent, or null. */
