@@ -120,10 +120,12 @@ class Router:
             task.cancel()
         await asyncio.gather(*(connection.close() for connection in self._connections.values()))
 
-    async def _send_attempt(self, connection: Connection, request: Request, size: int, timeout: float) -> Response:
+    async def _send_attempt(
+        self, connection: Connection, request: Request, size: int, timeout_seconds: float
+    ) -> Response:
         address = connection.address
         self._binding.set_receiver(request, address)
-        response = await connection.send_request(request, size, timeout)
+        response = await connection.send_request(request, size, timeout_seconds)
         response = self._binding.verify_response(request, address, response)
         if response.failure.code not in (failures.UNREACHABLE, failures.UNAUTHENTICATED):
             self._failed_addresses.discard(address)

@@ -2,9 +2,12 @@ package io.varve.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.server.Startup;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ConditionNotEnforcedException;
+import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
@@ -38,7 +41,7 @@ final class LogStoreCheck {
         uris.forEach(uri -> ObjectStores.open(StoreUris.parseUri(uri)).close());
         checkArgument(!uris.contains(mainUri), "--log-store '%s' is also --store", mainUri);
         checkFailureDomains(mainUri, uris);
-        checkRemainingStores(Map.of(mainUri, mainStore), uris);
+        checkRemainingStores(mainStore, Map.of(mainUri, mainStore), uris);
     }
 
     /** Refuses the URIs that show that one zone's failure can lose acknowledged commits. */
@@ -75,7 +78,8 @@ final class LogStoreCheck {
         return Optional.ofNullable(URI.create(uri).getAuthority()).map(name -> "'" + name + "'" + endpoint);
     }
 
-    private static void checkRemainingStores(Map<String, ObjectStore> checkedStores, List<String> uris) {
+    private static void checkRemainingStores(
+            ObjectStore mainStore, Map<String, ObjectStore> checkedStores, List<String> uris) {
         if (uris.isEmpty()) {
             return;
         }
@@ -85,14 +89,36 @@ final class LogStoreCheck {
             try {
                 Startup.awaitResult(StoreProbe.verifyConditions(store, "probe/", new Random()), TIMEOUT);
                 checkDistinct(uri, store, checkedStores);
+                checkNoForeignSegment(uri, store, mainStore);
                 availableStores.put(uri, store);
             } catch (ConditionNotEnforcedException e) {
                 throw new IllegalArgumentException("--log-store '" + uri + "' is unsafe. " + e.getMessage(), e);
             } catch (StorageException e) {
                 LOGGER.warn("The log store '{}' could not be checked: {}", uri, e.getMessage());
             }
-            checkRemainingStores(availableStores, uris.subList(1, uris.size()));
+            checkRemainingStores(mainStore, availableStores, uris.subList(1, uris.size()));
         }
+    }
+
+    /** No erasure in a new or restored cluster would delete the segments of an earlier one. A stream's record precedes its segments. */
+    private static void checkNoForeignSegment(String uri, ObjectStore store, ObjectStore mainStore) {
+        checkArgument(
+                !hasEntry(store, StreamLayout.SLOT_PREFIX, ObjectFormat.TRAILER_BYTES + 1)
+                        || hasEntry(mainStore, StreamLayout.RECORD_PREFIX, 0),
+                "--log-store '%s' holds log segments of another cluster than the one in --store; empty it, or use another bucket or prefix",
+                uri);
+    }
+
+    private static boolean hasEntry(ObjectStore store, String prefix, long minSize) {
+        String continuation = null;
+        do {
+            ListPage page = Startup.awaitResult(store.list(prefix, continuation), TIMEOUT);
+            if (page.entries().stream().anyMatch(entry -> entry.size() >= minSize)) {
+                return true;
+            }
+            continuation = page.continuation();
+        } while (continuation != null);
+        return false;
     }
 
     private static void checkDistinct(String uri, ObjectStore store, Map<String, ObjectStore> otherStores) {

@@ -2,8 +2,17 @@ package io.varve.node;
 
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.engine.stream.StreamLayout;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.filesystem.FilesystemObjectStore;
+import io.varve.storage.memory.MemoryObjectStore;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,5 +39,23 @@ class LogStoreCheckTest {
     void acceptsSeparateStores(String firstUri, String secondUri) {
         assertThatNoException()
                 .isThrownBy(() -> LogStoreCheck.checkFailureDomains("s3://main", List.of(firstUri, secondUri)));
+    }
+
+    @Test
+    void refusesZoneWithSegmentsOfAnotherCluster(@TempDir Path zoneDirectory) {
+        try (ObjectStore mainStore = new MemoryObjectStore();
+                ObjectStore zone = new FilesystemObjectStore(zoneDirectory)) {
+            List<String> uris = List.of(zoneDirectory.toUri().toString());
+            zone.putIfAbsent(StreamLayout.getSlotKey(1, 0), ByteBuffer.allocate(100))
+                    .join();
+
+            assertThatThrownBy(() -> LogStoreCheck.checkLogStores("file:///main", mainStore, uris))
+                    .hasMessageContaining("segments of another cluster");
+
+            mainStore
+                    .putIfAbsent(StreamLayout.getRecordKey(1), ByteBuffer.allocate(100))
+                    .join();
+            LogStoreCheck.checkLogStores("file:///main", mainStore, uris);
+        }
     }
 }

@@ -85,9 +85,11 @@ public final class Heartbeat {
 
     /** Writes the record, and returns whether that write and all recent ones were fast, and few requests failed. */
     public CompletableFuture<Boolean> verifyStoreHealth() {
-        return writeRecord()
-                .thenApply(ignored -> loop.getUptimeMillis() >= healthyFromMillis
-                        && !store.getRetryPacer().wasExhaustedWithin(TimeUnit.MILLISECONDS.toNanos(RECOVERY_MILLIS)));
+        return writeRecord().thenApply(ignored -> loop.getUptimeMillis() >= healthyFromMillis && !hasRecentFailures());
+    }
+
+    public boolean hasRecentFailures() {
+        return store.getRetryPacer().wasExhaustedWithin(TimeUnit.MILLISECONDS.toNanos(RECOVERY_MILLIS));
     }
 
     long getConfirmedCount() {

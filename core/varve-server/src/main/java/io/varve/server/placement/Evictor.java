@@ -124,7 +124,9 @@ final class Evictor {
                 deferralMillis += nextAttemptMillis - startMillis;
                 deferrals.put(id, new Deferral(isStillDue, deferralMillis));
             }
-            if ((isHealthy.orElse(false) || deferralMillis >= MAX_DEFERRAL_MILLIS) && isStillDue.getAsBoolean()) {
+            // After failures, the other node's requests may have to time out before it recovers.
+            long limitMillis = (heartbeat.hasRecentFailures() ? 2 : 1) * MAX_DEFERRAL_MILLIS;
+            if ((isHealthy.orElse(false) || deferralMillis >= limitMillis) && isStillDue.getAsBoolean()) {
                 evictNode(id, reason);
             }
         });
