@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/backup.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"\xaa\x01\n\x0bRestorePage\x12\x11\n\tbackup_id\x18\x01 \x01(\x06\x12\r\n\x05index\x18\x02 \x01(\r\x12\x0f\n\x07is_last\x18\x03 \x01(\x08\x12\x0f\n\x07\x65ntries\x18\x04 \x01(\x0c\x12\x18\n\x10\x65ntries_checksum\x18\x05 \x01(\x07\x12&\n\x07\x63hanges\x18\x06 \x03(\x0b\x32\x15.varve.v1.TableChange\x12\x15\n\ris_own_backup\x18\x07 \x01(\x08\x42%\n\x14io.varve.protocol.v1B\x0b\x42\x61\x63kupProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/backup.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\"\xc3\x01\n\x0bRestorePage\x12\x11\n\tbackup_id\x18\x01 \x01(\x06\x12\r\n\x05index\x18\x02 \x01(\r\x12\x0f\n\x07is_last\x18\x03 \x01(\x08\x12\x0f\n\x07\x65ntries\x18\x04 \x01(\x0c\x12\x18\n\x10\x65ntries_checksum\x18\x05 \x01(\x07\x12&\n\x07\x63hanges\x18\x06 \x03(\x0b\x32\x15.varve.v1.TableChange\x12\x15\n\ris_own_backup\x18\x07 \x01(\x08\x12\x17\n\x0e\x62\x61\x63kup_time_ms\x18\xb4\x01 \x01(\x03\x42%\n\x14io.varve.protocol.v1B\x0b\x42\x61\x63kupProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -34,5 +34,5 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\013BackupProtoP\001'
   _globals['_RESTOREPAGE']._serialized_start=59
-  _globals['_RESTOREPAGE']._serialized_end=229
+  _globals['_RESTOREPAGE']._serialized_end=254
 # @@protoc_insertion_point(module_scope)

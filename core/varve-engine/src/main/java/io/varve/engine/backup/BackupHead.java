@@ -11,6 +11,7 @@ import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Environment;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +61,17 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     next.getDatabase().equals(database),
                     "The destination holds a backup of %s; use another URI",
                     next.getDatabase().isEmpty() ? "the whole cluster" : "database '" + next.getDatabase() + "'");
-            return writeHead(transfer, previous.get().token, next.build());
+            return store.readObject(ClusterIdentity.KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
+                    .thenCompose(identity -> {
+                        checkNoCluster(identity.isPresent(), ClusterIdentity.KEY);
+                        return writeHead(transfer, previous.get().token, next.build());
+                    });
         });
+    }
+
+    /** A run would delete the objects of that cluster, whose names it cannot tell from its own. */
+    static void checkNoCluster(boolean isPresent, String key) {
+        checkState(!isPresent, "The destination holds a cluster, as its object '%s' shows; use another URI", key);
     }
 
     /** Atomically replaces the previous backup with this run's. */

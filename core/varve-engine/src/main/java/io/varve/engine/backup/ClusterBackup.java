@@ -17,6 +17,7 @@ import io.varve.engine.state.Keys;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.Streams;
 import io.varve.engine.transaction.OpenTransactions;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a backup of all shards. It only reads the source, and needs no node. */
@@ -37,6 +39,10 @@ final class ClusterBackup {
     private static final long PACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private static final long PACK_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The keys that a backup writes. No key of a store under a deeper prefix has one of these forms. */
+    private static final Pattern OWN_KEY = Pattern.compile(
+            "shards/\\d+/(snapshot/\\d+|pack/\\d+/\\d+|data/\\d+/(shared-)?[0-9a-f]{32,}|index/\\d+-[0-9a-f]{16}/\\d+|log/\\d+-[0-9a-f]{16}/\\d+/\\d+(-\\d)?)");
 
     /** A snapshot whose objects are copied, except {@code openPack}. It is confined to the event loop of {@code transfer}. */
     private record CopiedState(
@@ -63,7 +69,7 @@ final class ClusterBackup {
                         next.getShardCount(), (child, shard) -> backUpShard(child, shard, /* mayDefer= */ true))
                 .thenCompose(ignored ->
                         transfer.forEachShard(next.getShardCount(), (child, shard) -> finishDeferredShard(shard)))
-                .thenCompose(ignored -> head.publishRun(transfer, next.setHasVerifiedIndex(true)))
+                .thenCompose(ignored -> head.publishRun(transfer, next))
                 .thenCompose(published ->
                         transfer.deleteObjects(List.copyOf(obsoleteKeys)).thenApply(ignored -> published));
     }
@@ -73,11 +79,14 @@ final class ClusterBackup {
      * later run needs it, however late its deletion is applied (R2).
      */
     private CompletableFuture<Void> backUpShard(Transfer transfer, int shard, boolean mayDefer) {
+        Set<String> verifiedKeys = new HashSet<>();
         return transfer.listDestination(ShardLayout.getShardPrefix(shard))
+                .thenApply(keys -> retainOwnKeys(keys, shard))
                 .thenCompose(storedKeys -> SnapshotRetry.runAttempts(
                         transfer.source(),
                         () -> ShardImage.readLatest(transfer, streams, shard)
-                                .thenCompose(image -> copyState(transfer, image, storedKeys))
+                                .thenCompose(image -> PreviousBackup.checkShard(transfer, head.footer(), image)
+                                        .thenCompose(ignored -> copyState(transfer, image, storedKeys, verifiedKeys)))
                                 .thenCompose(state -> {
                                     if (mayDefer && state.image.getOpenPackSectionCount() > maxSectionCount) {
                                         deferredStates.put(shard, state);
@@ -85,6 +94,12 @@ final class ClusterBackup {
                                     }
                                     return writeSnapshot(state, state.image::readObject);
                                 })));
+    }
+
+    private static Set<String> retainOwnKeys(Set<String> keys, int shard) {
+        BackupHead.checkNoCluster(keys.contains(ShardLayout.getRootKey(shard)), ShardLayout.getRootKey(shard));
+        keys.removeIf(key -> !OWN_KEY.matcher(key).matches());
+        return keys;
     }
 
     /** Starts again if the leader has meanwhile reclaimed the open pack. */
@@ -112,18 +127,14 @@ final class ClusterBackup {
                                         task -> store.getEventLoop().schedule(PACK_POLL_NANOS, task)));
     }
 
-    private boolean mayReuseUnverifiedFiles() {
-        return head.footer().getStartedRun() > 1 && !head.footer().getHasVerifiedIndex();
-    }
-
-    private CompletableFuture<CopiedState> copyState(Transfer transfer, ShardImage image, Set<String> storedKeys) {
+    private CompletableFuture<CopiedState> copyState(
+            Transfer transfer, ShardImage image, Set<String> storedKeys, Set<String> verifiedKeys) {
         long timeNanos = image.store.getEnvironment().nanoTime();
-        ShardCopier copier = new ShardCopier(transfer, image, storedKeys);
+        ShardCopier copier = new ShardCopier(transfer, image, storedKeys, verifiedKeys);
         // No merge deletes the copies of the index files.
         Index index = new ShardImage(transfer.destination(), transfer.cache(), image.shard, image.snapshot).index;
         ShardSnapshot.Builder snapshot = image.snapshot.toBuilder();
         return copier.copyIndexFiles()
-                .thenCompose(ignored -> mayReuseUnverifiedFiles() ? copier.verifyIndexCopies() : completedFuture(null))
                 .thenCompose(ignored -> index.read(OpenTransactions::forgetAll))
                 .thenCompose(batch -> {
                     index.applyBatch(batch);

@@ -7,6 +7,7 @@ import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.LogExtent;
+import io.varve.engine.format.RootFooter;
 import io.varve.engine.format.StreamFooter;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.index.Index;
@@ -26,9 +27,12 @@ import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.StoreClock;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Environment;
+import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectStore;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -62,7 +66,11 @@ public final class ClusterRestore {
                         boolean isResumed =
                                 marker.isPresent() && marker.get().footer().equals(backup);
                         checkState(
-                                identity.isEmpty() || isResumed,
+                                identity.isEmpty()
+                                        || (isResumed
+                                                && identity.get()
+                                                        .format()
+                                                        .equals(marker.get().format())),
                                 "The destination store already holds a cluster; a restore needs an empty store");
                         checkState(
                                 marker.isEmpty() || isResumed,
@@ -94,6 +102,7 @@ public final class ClusterRestore {
     /** The roots follow all copies, so that their restore time is close to the end of the restore. */
     private static CompletableFuture<Void> writeCluster(Transfer transfer, BackupFooter backup) {
         return transfer.writeObject(MARKER_KEY, ObjectContent.fromMessage(backup))
+                .thenCompose(ignored -> claimStore(transfer))
                 .thenCompose(ignored -> transfer.writeObject(
                         StreamLayout.getRecordKey(STREAM_ID),
                         new ObjectContent(
@@ -113,6 +122,30 @@ public final class ClusterRestore {
                                         .toByteString())));
     }
 
+    /** A node initializes a store with the same create, and stops at a root that has an epoch. So only one of the two continues. */
+    private static CompletableFuture<Void> claimStore(Transfer transfer) {
+        String key = ShardLayout.getRootKey(0);
+        RootFooter.Builder footer = RootFooter.newBuilder();
+        footer.getEpochBuilder().setNumber(EPOCH_NUMBER);
+        return transfer.tryWriteObject(
+                        key,
+                        null,
+                        new ObjectContent(
+                                ObjectType.ROOT,
+                                ByteString.EMPTY,
+                                footer.build().toByteString()))
+                .thenCompose(ignored -> transfer.destination()
+                        .readObject(
+                                key,
+                                ByteRange.all(),
+                                Priority.BACKGROUND,
+                                root -> ObjectFormat.detectFormat(key, root)))
+                .thenAccept(
+                        format -> checkState(
+                                format.equals(Optional.of(transfer.destination().getFormat())),
+                                "A node has created a cluster in the destination store; stop the nodes, and restore into an empty store"));
+    }
+
     private static CompletableFuture<Void> forEachImage(
             Transfer transfer, BackupFooter backup, BiFunction<Transfer, ShardImage, CompletableFuture<Void>> action) {
         return transfer.forEachShard(
@@ -123,7 +156,7 @@ public final class ClusterRestore {
 
     private static CompletableFuture<Void> copyShard(Transfer transfer, ShardImage image) {
         return transfer.listDestination(image.getKey("")).thenCompose(storedKeys -> {
-            ShardCopier copier = new ShardCopier(transfer, image, storedKeys);
+            ShardCopier copier = new ShardCopier(transfer, image, storedKeys, new HashSet<>());
             return copier.copyIndexFiles().thenCompose(ignored -> copier.copyRegisteredObjects(image.index, ""));
         });
     }

@@ -1,10 +1,8 @@
 package io.varve.engine.backup;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
-import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.stream.Streams;
@@ -13,17 +11,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** One run of a backup of one database. It copies entries and blocks, because packs and index files hold other tenants' too. */
 final class DatabaseBackup {
     private static final String PAGE_PREFIX = "pages/";
+    private static final Pattern PAGE_KEY = Pattern.compile(PAGE_PREFIX + "[0-9a-f]{64}-\\d{1,18}");
     private static final int PARALLEL_PAGE_COUNT = 16;
 
     private final Transfer transfer;
     private final BackupHead head;
     private final Set<String> storedKeys = new HashSet<>();
+    private final Map<String, String> verifiedKeysByHash = new HashMap<>();
     private final Map<String, String> reusableKeysByHash = new HashMap<>();
 
     DatabaseBackup(Transfer transfer, BackupHead head) {
@@ -38,7 +40,8 @@ final class DatabaseBackup {
                 .thenCompose(ignored -> SnapshotRetry.runAttempts(
                         transfer.source(),
                         () -> ShardImage.readLatest(transfer, streams, shard)
-                                .thenCompose(image -> checkSameDatabase(image).thenApply(checked -> image))
+                                .thenCompose(image -> PreviousBackup.checkDatabase(transfer, head.footer(), image)
+                                        .thenApply(checked -> image))
                                 .thenCompose(image -> {
                                     PageReader reader =
                                             new PageReader(image, next.getDatabase(), next.getStartTimeMs());
@@ -52,23 +55,9 @@ final class DatabaseBackup {
                 });
     }
 
-    /** The published backup may be the only copy of a database that was dropped by mistake, and whose name was then reused. */
-    private CompletableFuture<Void> checkSameDatabase(ShardImage image) {
-        BackupFooter published = head.footer();
-        if (published.getPageKeysCount() == 0 || !storedKeys.contains(published.getPageKeys(0))) {
-            return completedFuture(null);
-        }
-        return ObjectContent.readPage(transfer.destination(), published.getPageKeys(0))
-                .thenAcceptBoth(
-                        image.index.read(view -> DatabaseExport.getFirstVersion(view, published.getDatabase())),
-                        (firstPage, firstVersion) -> checkState(
-                                DatabaseExport.decodeFirstVersion(firstPage) == firstVersion,
-                                "The destination holds a backup of a dropped database '%s', and another one now has that name; use another URI",
-                                published.getDatabase()));
-    }
-
     /** Equal content can return, as when a tag is deleted. So a key that a published run may be deleting is never reused (R2). */
     private void findReusablePages(Set<String> keys) {
+        keys.removeIf(key -> !PAGE_KEY.matcher(key).matches());
         storedKeys.addAll(keys);
         Set<String> publishedKeys = new HashSet<>(head.footer().getPageKeysList());
         for (String key : keys) {
@@ -83,15 +72,31 @@ final class DatabaseBackup {
 
     private CompletableFuture<Void> copyPage(PageReader reader, BackupPage page, BackupFooter.Builder next) {
         String hash = Hashing.sha256().hashBytes(page.toByteArray()).toString();
-        String key = reusableKeysByHash.getOrDefault(
-                hash, PAGE_PREFIX + hash + "-" + head.footer().getStartedRun());
-        next.addPageKeys(key);
-        if (storedKeys.contains(key)) {
-            transfer.progress().recordReuse();
-            return completedFuture(null);
-        }
-        return reader.addBlocks(page)
-                .thenCompose(fullPage -> transfer.writeObject(key, ObjectContent.fromMessage(fullPage)))
-                .thenRun(() -> storedKeys.add(key));
+        int index = next.getPageKeysCount();
+        next.addPageKeys("");
+        return findIntactPage(hash)
+                .thenCompose(intactKey -> {
+                    if (intactKey.isPresent()) {
+                        transfer.progress().recordReuse();
+                        return completedFuture(intactKey.get());
+                    }
+                    String key = PAGE_PREFIX + hash + "-" + head.footer().getStartedRun();
+                    return reader.addBlocks(page)
+                            .thenCompose(fullPage -> transfer.writeObject(key, ObjectContent.fromMessage(fullPage)))
+                            .thenApply(ignored -> key);
+                })
+                .thenAccept(key -> {
+                    storedKeys.add(key);
+                    verifiedKeysByHash.put(hash, key);
+                    next.setPageKeys(index, key);
+                });
+    }
+
+    private CompletableFuture<Optional<String>> findIntactPage(String hash) {
+        String key = reusableKeysByHash.get(hash);
+        return key == null || verifiedKeysByHash.containsKey(hash)
+                ? completedFuture(Optional.ofNullable(verifiedKeysByHash.get(hash)))
+                : ObjectContent.findIntact(ObjectContent.readObject(transfer.destination(), key))
+                        .thenApply(content -> content.map(ignored -> key));
     }
 }

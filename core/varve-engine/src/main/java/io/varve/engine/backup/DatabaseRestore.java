@@ -20,6 +20,7 @@ import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.RestorePage;
 import io.varve.protocol.v1.TableChange;
 import io.varve.storage.ObjectStore;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one database to a running cluster, from its own backup or from that of its cluster. Confined to one event loop. */
 public final class DatabaseRestore {
+    /**
+     * A restore resumes by page count, and computes the pages of a cluster's backup itself. So this must increase whenever a
+     * release changes which entries {@link PageReader} returns, or where its pages end.
+     */
+    private static final int PAGING_VERSION = 4;
+
+    private static final Duration PURGE_TIMEOUT = Duration.ofMinutes(5);
     private static final long RELEASE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Delivers the pages to the leader of the new database. */
@@ -123,6 +131,7 @@ public final class DatabaseRestore {
     /** Repeats {@code page} while the leader is still deleting the entries of the dropped database. */
     private CompletableFuture<Void> sendPage(RestorePage page) {
         EventLoop eventLoop = store.getEventLoop();
+        long startNanos = store.getEnvironment().nanoTime();
         return Futures.repeatWhile(
                 () -> destination
                         .sender()
@@ -133,6 +142,13 @@ public final class DatabaseRestore {
                                     if (nextIndex > 0) {
                                         progress.recordEffect();
                                     }
+                                    checkState(
+                                            nextIndex > page.getIndex()
+                                                    || store.getEnvironment().nanoTime() - startNanos
+                                                            < PURGE_TIMEOUT.toNanos(),
+                                            "The leader has not purged the dropped database '%s' from its index within %s s; check its log, and run the restore again",
+                                            getDestinationName(),
+                                            PURGE_TIMEOUT.toSeconds());
                                     return nextIndex > page.getIndex()
                                             ? completedFuture(false)
                                             : CompletableFuture.supplyAsync(
@@ -151,17 +167,19 @@ public final class DatabaseRestore {
         ByteString entries = page.toBuilder().clearBlocks().build().toByteString();
         RestorePage.Builder request = RestorePage.newBuilder()
                 .setBackupId(Hashing.xxh3_64()
-                        .hashStream()
-                        .putLong(store.getFormat().clusterId())
-                        .putLong(backup.getStartTimeMs())
-                        .putString(backup.getDatabase())
-                        .putString(database)
-                        .getAsLong())
+                                .hashStream()
+                                .putLong(store.getFormat().clusterId())
+                                .putLong(backup.getStartTimeMs())
+                                .putString(backup.getDatabase())
+                                .putString(database)
+                                .getAsLong()
+                        + (backup.getDatabase().isEmpty() ? PAGING_VERSION : 0))
                 .setIsOwnBackup(getDestinationName().equals(database)
                         && destination
                                 .clusterId()
                                 .equals(HexFormat.of()
                                         .toHexDigits(store.getFormat().clusterId())))
+                .setBackupTimeMs(backup.getStartTimeMs())
                 .setIndex(index)
                 .setIsLast(entries.isEmpty())
                 .setEntries(entries)

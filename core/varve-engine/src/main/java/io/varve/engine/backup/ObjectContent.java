@@ -6,15 +6,18 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.varve.engine.block.BlockObject;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.log.SlotCopies;
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.Footer;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -72,5 +75,13 @@ record ObjectContent(ObjectType type, ByteString body, ByteString footer) {
     static CompletableFuture<BackupPage> readPage(StoreClient store, String key) {
         return readObject(store, key)
                 .thenApply(content -> ObjectFormat.parseMessage(key, content.footer(), BackupPage.parser()));
+    }
+
+    /** Returns the result of {@code read}, or nothing if an object is missing or damaged. */
+    static <T> CompletableFuture<Optional<T>> findIntact(CompletableFuture<T> read) {
+        return read.thenApply(Optional::of)
+                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof CorruptObjectException
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error));
     }
 }

@@ -1,14 +1,14 @@
 package io.varve.engine.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.index.IndexView;
-import io.varve.engine.ledger.RequestLedger;
-import io.varve.protocol.RequestId;
+import io.varve.engine.ledger.LedgerExport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockLocation;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ final class PageReader {
     private final String database;
     private final long backupTimeMillis;
     private BackupPage.@Nullable Entry lastEntry;
-    private @Nullable RequestId lastRequestId;
+    private LedgerExport.Step ledgerStep = LedgerExport.Step.INITIAL;
     private @Nullable Long minIssueTimeMillis;
 
     PageReader(ShardImage image, String database, long backupTimeMillis) {
@@ -54,9 +54,7 @@ final class PageReader {
                                                         .sum()
                                                 >= MAX_VISITED_BLOCK_BYTES
                                 ? visits.remove().result().thenApply(ignored -> true)
-                                : image.index
-                                        .read(this::readNextPage)
-                                        .thenApply(page -> startVisit(page, visitor, visits)),
+                                : readNextPage().thenApply(page -> startVisit(page, visitor, visits)),
                         image.store.getEventLoop())
                 // No visit may outlast a failure, because the caller can start again.
                 .exceptionally(error -> {
@@ -67,17 +65,27 @@ final class PageReader {
                         visits.stream().map(Visit::result).toArray(CompletableFuture<?>[]::new)));
     }
 
-    /** R8: the restore time covers only the ids that were issued before it, and a client's clock can be ahead. */
-    private BackupPage readNextPage(IndexView view) {
-        BackupPage page = DatabaseExport.readPage(view, database, lastEntry);
-        return page.getEntriesCount() > 0
-                ? page
-                : BackupPage.newBuilder()
-                        .addAllFutureRequestIds(Lists.transform(
-                                RequestLedger.listIds(
-                                        view, database, getMinIssueTimeMillis(view), lastRequestId, MAX_PAGE_ID_COUNT),
-                                RequestId::toString))
-                        .build();
+    private CompletableFuture<BackupPage> readNextPage() {
+        return image.index
+                .read(view -> DatabaseExport.readPage(view, database, lastEntry))
+                .thenCompose(page -> page.getEntriesCount() > 0 || ledgerStep.nextKey() == null
+                        ? completedFuture(page)
+                        : readIdPage());
+    }
+
+    private CompletableFuture<BackupPage> readIdPage() {
+        BackupPage.Builder page = BackupPage.newBuilder();
+        return Futures.repeatWhile(
+                        () -> image.index
+                                .read(view ->
+                                        LedgerExport.readStep(view, database, getMinIssueTimeMillis(view), ledgerStep))
+                                .thenApply(step -> {
+                                    ledgerStep = step;
+                                    return page.mergeFrom(step.page()).getFutureRequestIdsCount() < MAX_PAGE_ID_COUNT
+                                            && step.nextKey() != null;
+                                }),
+                        image.store.getEventLoop())
+                .thenApply(ignored -> page.build());
     }
 
     /** Returns the earlier of two past times from different clocks, the backup host's and the leader's. One may be ahead (R15). */
@@ -93,9 +101,7 @@ final class PageReader {
             BackupPage page, Function<BackupPage, CompletableFuture<Void>> visitor, Queue<Visit> visits) {
         if (page.getEntriesCount() > 0) {
             lastEntry = Iterables.getLast(page.getEntriesList());
-        } else if (page.getFutureRequestIdsCount() > 0) {
-            lastRequestId = RequestId.parse(page.getFutureRequestIds(page.getFutureRequestIdsCount() - 1));
-        } else {
+        } else if (page.getSerializedSize() == 0) {
             return false;
         }
         return visits.add(new Visit(

@@ -1,5 +1,6 @@
 package io.varve.engine.backup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.varve.engine.block.BlockObject;
@@ -19,7 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Copies the immutable objects of a shard that the destination lacks. Confined to the transfer's event loop. */
@@ -33,11 +34,13 @@ final class ShardCopier {
     private final ShardImage image;
     private final IndexFiles indexFiles;
     private final Set<String> storedKeys;
+    private final Set<String> verifiedKeys;
     private final Set<String> neededKeys = new HashSet<>();
     private byte[] nextKey = Keys.encode("");
 
-    /** {@code storedKeys} holds the shard's keys in the destination, and receives those of the copies. */
-    ShardCopier(Transfer transfer, ShardImage image, Set<String> storedKeys) {
+    /** {@code storedKeys} holds the shard's keys in the destination, and receives those of the copies. {@code verifiedKeys} holds those that this run has written or read. */
+    ShardCopier(Transfer transfer, ShardImage image, Set<String> storedKeys, Set<String> verifiedKeys) {
+        this.verifiedKeys = verifiedKeys;
         this.transfer = transfer;
         this.image = image;
         this.indexFiles = new IndexFiles(image.snapshot.getManifest());
@@ -49,26 +52,7 @@ final class ShardCopier {
     }
 
     CompletableFuture<Void> copyIndexFiles() {
-        return copyNames(indexFiles.getNames(), name -> readIndexFile(image.store, name));
-    }
-
-    /** Reads the destination's copies of the index files. */
-    CompletableFuture<Void> verifyIndexCopies() {
-        return Futures.runConcurrently(
-                indexFiles.getNames(),
-                PARALLEL_INDEX_FILE_COUNT,
-                name -> transfer.runLargeCopy(() -> readIndexFile(transfer.destination(), name))
-                        .handle((content, error) -> {
-                            if (error != null) {
-                                throw new IllegalStateException(
-                                        "Cannot verify '" + image.getKey(name)
-                                                + "' in the backup; if it is damaged, delete it there and run the backup again: "
-                                                + Futures.unwrapCause(error).getMessage(),
-                                        error);
-                            }
-                            return null;
-                        }),
-                image.store.getEventLoop());
+        return copyNames(indexFiles.getNames(), this::readIndexFile);
     }
 
     private CompletableFuture<ObjectContent> readIndexFile(StoreClient store, String name) {
@@ -81,7 +65,7 @@ final class ShardCopier {
         EventLoop eventLoop = image.store.getEventLoop();
         return index.read(ShardCopier::listSeals)
                 .thenCompose(
-                        names -> copyNames(names, name -> ObjectContent.readObject(image.store, image.getKey(name))))
+                        names -> copyNames(names, (store, name) -> ObjectContent.readObject(store, image.getKey(name))))
                 .thenCompose(ignored -> Futures.repeatWhile(
                         () -> index.read(this::listNextObjects).thenCompose(objects -> {
                             if (objects.isEmpty()) {
@@ -96,7 +80,11 @@ final class ShardCopier {
                                             object -> copyObject(
                                                     image.getKey(object.name()),
                                                     object.computeBodySize() > MAX_SMALL_OBJECT_BYTES,
-                                                    () -> image.readObject(object)),
+                                                    () -> image.readObject(object),
+                                                    () -> ObjectContent.readAnyCopy(
+                                                            transfer.destination(),
+                                                            image.getKey(object.name()),
+                                                            object)),
                                             eventLoop)
                                     .thenApply(copied -> true);
                         }),
@@ -104,24 +92,46 @@ final class ShardCopier {
     }
 
     private CompletableFuture<Void> copyNames(
-            List<String> names, Function<String, CompletableFuture<ObjectContent>> reader) {
+            List<String> names, BiFunction<StoreClient, String, CompletableFuture<ObjectContent>> reader) {
         return Futures.runConcurrently(
                 names,
                 PARALLEL_INDEX_FILE_COUNT,
-                name -> copyObject(image.getKey(name), /* mayBeLarge= */ true, () -> reader.apply(name)),
+                name -> copyObject(
+                        image.getKey(name),
+                        /* mayBeLarge= */ true,
+                        () -> reader.apply(image.store, name),
+                        () -> reader.apply(transfer.destination(), name)),
                 image.store.getEventLoop());
     }
 
     private CompletableFuture<Void> copyObject(
-            String key, boolean mayBeLarge, Supplier<CompletableFuture<ObjectContent>> reader) {
+            String key,
+            boolean mayBeLarge,
+            Supplier<CompletableFuture<ObjectContent>> reader,
+            Supplier<CompletableFuture<ObjectContent>> copyReader) {
         neededKeys.add(key);
-        if (storedKeys.contains(key)) {
+        if (verifiedKeys.contains(key)) {
             transfer.progress().recordReuse();
             return completedFuture(null);
         }
-        Supplier<CompletableFuture<Void>> copy =
-                () -> reader.get().thenCompose(content -> transfer.writeObject(key, content));
-        return (mayBeLarge ? transfer.runLargeCopy(copy) : copy.get()).thenRun(() -> storedKeys.add(key));
+        Supplier<CompletableFuture<Void>> copy = () -> storedKeys.contains(key)
+                ? awaitVerification(key, copyReader.get())
+                : reader.get().thenCompose(content -> transfer.writeObject(key, content));
+        return (mayBeLarge ? transfer.runLargeCopy(copy) : copy.get()).thenRun(() -> {
+            storedKeys.add(key);
+            verifiedKeys.add(key);
+        });
+    }
+
+    /** An object with other content is not replaced, because the published backup may need it as it is. */
+    private CompletableFuture<Void> awaitVerification(String key, CompletableFuture<ObjectContent> read) {
+        return ObjectContent.findIntact(read).thenAccept(content -> {
+            checkState(
+                    content.isPresent(),
+                    "The destination's object '%s' differs from the source's. If it is damaged, delete it there and run the command again; if it is from another copy of the store, use another URI",
+                    key);
+            transfer.progress().recordReuse();
+        });
     }
 
     private List<BlockObject> listNextObjects(IndexView view) {

@@ -34,7 +34,11 @@ public record BlockObject(String name, ObjectEntry entry) {
         List<ByteString> blocks = IntStream.range(0, entry.getBlockSizesCount())
                 .mapToObj(index -> body.substring((int) offsets[index], (int) offsets[index + 1]))
                 .toList();
-        if (blocks.stream().mapToInt(ObjectFormat::computeChecksum).sum() != entry.getChecksumSum()) {
+        int checksumSum = IntStream.range(0, blocks.size())
+                .map(index ->
+                        entry.getReleasedChecksumsOrDefault(index, ObjectFormat.computeChecksum(blocks.get(index))))
+                .sum();
+        if (checksumSum != entry.getChecksumSum()) {
             throw new CorruptObjectException(key, "has a checksum mismatch in its blocks");
         }
         return streamReferencedIndexes().mapToObj(blocks::get).toList();
@@ -53,5 +57,10 @@ public record BlockObject(String name, ObjectEntry entry) {
     private IntStream streamReferencedIndexes() {
         Set<Integer> releasedIndexes = new HashSet<>(entry.getReleasedIndexesList());
         return IntStream.range(0, entry.getBlockSizesCount()).filter(index -> !releasedIndexes.contains(index));
+    }
+
+    /** Returns whether damage to a released block would fail {@link #extractBlocks}. */
+    public boolean lacksReleasedChecksums() {
+        return entry.getReleasedChecksumsCount() < entry.getReleasedIndexesCount();
     }
 }

@@ -63,18 +63,18 @@ public final class Relocations {
     public static void releaseBlocks(Decision decision, List<BlockLocation> originals) {
         IndexView view = decision.getView();
         view.prefetchKeys(Family.RELOCATIONS, Lists.transform(originals, Relocations::encodeKey));
-        Map<String, List<Long>> offsetsByObject = new LinkedHashMap<>();
+        Map<String, List<BlockLocation>> locationsByObject = new LinkedHashMap<>();
         for (BlockLocation original : originals) {
             BlockLocation location = resolveLocation(view, original);
             if (!location.equals(original)) {
                 decision.getBatch().delete(Family.RELOCATIONS, encodeKey(original));
             }
-            offsetsByObject
+            locationsByObject
                     .computeIfAbsent(location.getObject(), name -> new ArrayList<>())
-                    .add(location.getOffset());
+                    .add(location);
         }
-        for (BlockObject object : loadObjects(view, List.copyOf(offsetsByObject.keySet()))) {
-            releaseOffsets(decision, object, requireNonNull(offsetsByObject.get(object.name())));
+        for (BlockObject object : loadObjects(view, List.copyOf(locationsByObject.keySet()))) {
+            releaseOffsets(decision, object, requireNonNull(locationsByObject.get(object.name())));
         }
     }
 
@@ -105,26 +105,26 @@ public final class Relocations {
         }
     }
 
-    private static void releaseOffsets(Decision decision, BlockObject object, List<Long> releasedOffsets) {
+    private static void releaseOffsets(Decision decision, BlockObject object, List<BlockLocation> locations) {
+        ObjectEntry.Builder entry = object.entry().toBuilder();
         long[] offsets = object.computeOffsets();
         Set<Integer> indexes = new TreeSet<>(object.entry().getReleasedIndexesList());
-        for (long offset : releasedOffsets) {
+        for (BlockLocation location : locations) {
+            long offset = location.getOffset();
             int index = Arrays.binarySearch(offsets, offset);
             checkState(
                     index >= 0 && indexes.add(index),
                     "Object '%s' has no referenced block at offset %s",
                     object.name(),
                     offset);
+            entry.putReleasedChecksums(index, location.getChecksum());
         }
         byte[] key = Keys.encode(object.name());
         if (indexes.size() < object.entry().getBlockSizesCount()) {
             OBJECTS.put(
                     decision.getBatch(),
                     key,
-                    object.entry().toBuilder()
-                            .clearReleasedIndexes()
-                            .addAllReleasedIndexes(indexes)
-                            .build());
+                    entry.clearReleasedIndexes().addAllReleasedIndexes(indexes).build());
             decision.getBatch().put(Family.REPACKS, key, new byte[0]);
             return;
         }

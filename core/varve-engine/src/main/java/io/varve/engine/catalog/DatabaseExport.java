@@ -75,8 +75,8 @@ public final class DatabaseExport {
                         .setKeySuffix(ByteString.copyFrom(key).substring(databaseKey.length))
                         .setValue(value)
                         .build();
-                if (isBlock(entry) && decodeBlock(entry).getBlock().getAddedVersion() < firstVersion) {
-                    // A dropped database of the same name has not released this block yet.
+                if (getWrittenVersion(FAMILIES.get(index), key, value) < firstVersion) {
+                    // This belongs to a dropped database of the same name.
                     continue;
                 }
                 page.addEntries(entry);
@@ -93,13 +93,6 @@ public final class DatabaseExport {
     /** Returns the version that created the database {@code name}, which tells it from dropped ones of that name. */
     public static long getFirstVersion(IndexView view, String name) {
         return Databases.getDatabase(view, name).getFirstVersion();
-    }
-
-    /** Like {@link #getFirstVersion}, for the database whose export begins with {@code firstPage}. */
-    public static long decodeFirstVersion(BackupPage firstPage) {
-        return Databases.DATABASES
-                .parseValue(firstPage.getEntries(0).getValue())
-                .getFirstVersion();
     }
 
     /** Returns the blocks of the entries of {@code page}. Their locations have only a size and a checksum. */
@@ -171,6 +164,24 @@ public final class DatabaseExport {
                         .build());
             }
             default -> value;
+        };
+    }
+
+    private static long getWrittenVersion(Family family, byte[] key, ByteString value) {
+        return switch (family) {
+            case DATABASES -> Databases.DATABASES.parseValue(value).getVersion();
+            case IDEMPOTENCY_KEYS ->
+                ObjectFormat.parseMessage(family.name(), value, KeyEntry.parser())
+                        .getReceipt()
+                        .getVersion();
+            case BLOCKS, REMOVED_BLOCKS ->
+                Blocks.decodeBlock(family, value).getBlock().getAddedVersion();
+            case TABLE_HEADS -> Tables.HEADS.parseValue(value).getChangedVersion();
+            case OFFSET_HEADS -> Offsets.HEADS.parseValue(value).getVersion();
+            case TAGS -> Tags.TAGS.parseValue(value).getVersion();
+            case TABLE_DEFINITIONS, TABLE_METADATA, MANIFESTS, RESTORES, TAGGED_VERSIONS, OFFSETS, INSERTIONS ->
+                Versions.decodeVersion(key);
+            default -> throw new IllegalArgumentException("Family " + family + " is not exported");
         };
     }
 

@@ -24,11 +24,19 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RestorePage;
 import java.time.Instant;
 import java.util.Iterator;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a database from the pages of a {@link DatabaseExport}. Until the last page, its entry is that of a dropped one. */
 public final class DatabaseImport {
+    /** The outcomes that this cluster has under the name of the import. */
+    public interface Ledger {
+        /** Records that the source of the backup decided {@code id}. */
+        void recordUnknownOutcome(RequestId id);
+
+        /** Returns whether the commit of {@code manifest} provably never ran in this cluster. */
+        boolean deniesCommit(Manifest manifest);
+    }
+
     private DatabaseImport() {}
 
     /** Throws while the outcomes under the request's name are only partly imported. A final answer could contradict the backup (R8). */
@@ -52,8 +60,7 @@ public final class DatabaseImport {
                 && !stored.getPendingImport().hasDroppedEntry();
     }
 
-    /** {@code futureIdRecorder} receives the source's request ids that the restore time does not cover. */
-    public static Response restorePage(Decision decision, Request request, Consumer<RequestId> futureIdRecorder) {
+    public static Response restorePage(Decision decision, Request request, Ledger ledger) {
         String name = request.getDatabase();
         RestorePage page = request.getRestorePage();
         DatabaseEntry stored = Databases.findEntry(decision.getView(), name);
@@ -65,15 +72,10 @@ public final class DatabaseImport {
         // IndexView.scanAbove would prefer an old removal to an imported one with a lower version.
         boolean isReleasing = index == 0 && ErasureQueue.awaitsPurge(decision.getView(), name);
         if (page.getIndex() == index && !isReleasing) {
-            // The ledger of this cluster has the true outcomes of its own backup.
-            DatabaseEntry.Builder database = writeEntries(
-                            decision,
-                            request,
-                            index == 0 ? null : stored,
-                            pending.hasDroppedEntry() ? id -> {} : futureIdRecorder)
-                    .toBuilder()
-                    .setDropped(true)
-                    .setPendingImport(pending.setNextPageIndex(index + 1));
+            DatabaseEntry.Builder database =
+                    writeEntries(decision, request, index == 0 ? null : stored, pending, ledger).toBuilder()
+                            .setDropped(true)
+                            .setPendingImport(pending.setNextPageIndex(index + 1));
             if (page.getIsLast()) {
                 finishImport(decision, request, database);
             } else {
@@ -95,7 +97,7 @@ public final class DatabaseImport {
                     .clearTagCount()
                     .build();
         }
-        recordRestoreTime(decision, name);
+        recordRestoreTime(decision, name, stored.getPendingImport());
         return stored.toBuilder().clearPendingImport().clearTagCount().build();
     }
 
@@ -106,6 +108,12 @@ public final class DatabaseImport {
         }
         if (stored.hasPendingImport() && stored.getPendingImport().getBackupId() == page.getBackupId()) {
             return stored.getPendingImport().toBuilder();
+        }
+        if (stored.hasPendingImport() && !page.getIsOwnBackup()) {
+            throw new FailureException(
+                    FailureCode.DATABASE_EXISTS,
+                    "The name '" + name
+                            + "' has an unfinished restore of another backup, or one that another release began; finish it with the same backup and command line, or restore under a new name");
         }
         if (!page.getIsOwnBackup()) {
             // The versions and block ids of a name never get other content, even after a drop.
@@ -135,7 +143,7 @@ public final class DatabaseImport {
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
         } else {
             checkClocks(decision.getWallTime());
-            recordRestoreTime(decision, name);
+            recordRestoreTime(decision, name, pending);
             Databases.putDatabase(decision, name, database);
         }
         if (Retention.getHorizon(database.build()) > 0) {
@@ -158,7 +166,10 @@ public final class DatabaseImport {
                     name,
                     Manifest.newBuilder()
                             .setVersion(backupVersion + 1)
-                            .setCommitTimeMs(database.getCommitTimeMs() + 1)
+                            .setCommitTimeMs(Math.max(
+                                    database.getCommitTimeMs() + 1,
+                                    Math.min(
+                                            request.getRestorePage().getBackupTimeMs() + 1, dropped.getCommitTimeMs())))
                             .setLogPosition(decision.getLogPosition())
                             .build());
         }
@@ -166,12 +177,12 @@ public final class DatabaseImport {
         Restorer.publishRestore(decision, request, database, backupVersion, "Restore from a backup");
     }
 
-    private static void recordRestoreTime(Decision decision, String name) {
+    private static void recordRestoreTime(Decision decision, String name, PendingImport pending) {
         RestoreTimes.recordRestore(
                 decision.getView(),
                 decision.getBatch(),
                 name,
-                decision.getWallTime().getMaxMillis());
+                Math.max(decision.getWallTime().getMaxMillis(), pending.getUnlistedIssueTimeMs()));
     }
 
     /** Until a restore time that is too late, every request would be uncertain. */
@@ -186,7 +197,11 @@ public final class DatabaseImport {
 
     /** Returns the database's entry: {@code stored}, or the one that begins the first page. */
     private static DatabaseEntry writeEntries(
-            Decision decision, Request request, @Nullable DatabaseEntry stored, Consumer<RequestId> futureIdRecorder) {
+            Decision decision,
+            Request request,
+            @Nullable DatabaseEntry stored,
+            PendingImport.Builder pending,
+            Ledger ledger) {
         RestorePage page = request.getRestorePage();
         checkPage(
                 page,
@@ -196,7 +211,12 @@ public final class DatabaseImport {
         DatabaseEntry database = stored;
         try {
             BackupPage content = BackupPage.parseFrom(page.getEntries());
-            content.getFutureRequestIdsList().forEach(id -> futureIdRecorder.accept(RequestId.parse(id)));
+            pending.setUnlistedIssueTimeMs(
+                    Math.max(pending.getUnlistedIssueTimeMs(), content.getUnlistedIssueTimeMs()));
+            // The ledger of this cluster has the true outcomes of its own backup.
+            if (!pending.hasDroppedEntry()) {
+                content.getFutureRequestIdsList().forEach(id -> ledger.recordUnknownOutcome(RequestId.parse(id)));
+            }
             for (BackupPage.Entry entry : content.getEntriesList()) {
                 Family family = DatabaseExport.FAMILIES.get(entry.getFamilyIndex());
                 checkPage(
@@ -207,7 +227,19 @@ public final class DatabaseImport {
                     database = DatabaseEntry.parseFrom(entry.getValue()).toBuilder()
                             .clearPreparedCommit()
                             .build();
+                    if (pending.hasDroppedEntry()
+                            && !DatabaseLineage.mayContinue(database, pending.getDroppedEntry())) {
+                        throw newDivergenceRefusal(database);
+                    }
                     continue;
+                }
+                if (family == Family.MANIFESTS) {
+                    importOutcome(
+                            decision,
+                            Versions.MANIFESTS.parseValue(entry.getValue()),
+                            requireNonNull(database),
+                            pending,
+                            ledger);
                 }
                 byte[] key = DatabaseExport.encodeKey(request.getDatabase(), entry);
                 ByteString value = importValue(decision, page, family, entry.getValue(), locations);
@@ -229,6 +261,32 @@ public final class DatabaseImport {
         checkPage(page, !locations.hasNext(), "has more blocks than block entries");
         checkPage(page, database != null, "has no database entry");
         return requireNonNull(database);
+    }
+
+    private static void importOutcome(
+            Decision decision,
+            Manifest manifest,
+            DatabaseEntry database,
+            PendingImport.Builder pending,
+            Ledger ledger) {
+        if (pending.hasDroppedEntry()) {
+            if (manifest.getVersion() == database.getVersion() && ledger.deniesCommit(manifest)) {
+                throw newDivergenceRefusal(database);
+            }
+        } else if (!manifest.getRequestId().isEmpty()) {
+            // A backup of release 0.3.0 lists only the ids that its own clocks dated in the future.
+            RequestId id = RequestId.parse(manifest.getRequestId());
+            if (id.getIssueTimeMillis() >= decision.getWallTime().getMinMillis()) {
+                ledger.recordUnknownOutcome(id);
+            }
+        }
+    }
+
+    private static FailureException newDivergenceRefusal(DatabaseEntry database) {
+        return new FailureException(
+                FailureCode.DATABASE_EXISTS,
+                "Version " + database.getVersion()
+                        + " of the backup was committed in another copy of this cluster's store; restore under a new name");
     }
 
     private static ByteString importValue(

@@ -87,7 +87,8 @@ public final class ErasureQueue {
         byte[] databaseKey = Keys.encode(database);
         Cursor erasures = view.scan(Family.ERASURES, databaseKey, Keys.getPrefixEnd(databaseKey));
         while (erasures.next()) {
-            if (!decodeItem(erasures).entry().hasUploadGeneration()) {
+            ErasureEntry entry = decodeItem(erasures).entry();
+            if (!entry.hasUploadGeneration() && !entry.getIsIndexPurged()) {
                 return true;
             }
         }

@@ -2,6 +2,7 @@ package io.varve.engine.fsck;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.catalog.Blocks;
@@ -317,8 +318,18 @@ final class ReferenceCheck {
                 scanner.getKey(name),
                 (source, key) -> source.readFooter(key, FOOTER_SUFFIX_BYTES, Priority.BACKGROUND)
                         .thenApply(stored -> stored.filter(footer -> footer.type() != ObjectType.SEAL)));
+        BlockObject object = BlockRegistry.decodeObject(entry.key().toByteArray(), entry.value());
+        // Such damage stops backups and erasures, and no block entry leads to it.
+        CompletableFuture<?> bodyCheck = object.lacksReleasedChecksums()
+                ? read.thenCompose(footer -> SlotCopies.readRange(
+                        store,
+                        scanner.getKey(name),
+                        new ByteRange.Slice(0, object.computeBodySize()),
+                        Priority.BACKGROUND,
+                        (key, body) -> object.extractBlocks(key, ByteString.copyFrom(body))))
+                : read;
         return confirmDamage(
-                read.thenAccept(footer -> {}), view -> BlockRegistry.isRegistered(view, name), report::addDamage);
+                bodyCheck.thenAccept(ignored -> {}), view -> BlockRegistry.isRegistered(view, name), report::addDamage);
     }
 
     private CompletableFuture<Void> checkSeal(ShardScanner.Entry entry) {

@@ -65,7 +65,11 @@ public record ClusterIdentity(ObjectFormat format, int shardCount, long creation
                 shardCountIfNew,
                 MAX_SHARD_COUNT);
         return read(store, environment)
-                .thenCompose(existing -> existing.map(CompletableFuture::completedFuture)
+                .thenCompose(existing -> existing.map(identity -> requireAbsent(
+                                        new StoreClient(store, identity.format(), environment),
+                                        BACKUP_KEY,
+                                        "The store holds both a cluster and a backup; direct every 'varve backup create' to another URI, and delete the object 'backup'")
+                                .thenApply(ignored -> identity))
                         .orElseGet(() -> isUsedByCluster(new StoreClient(store, new ObjectFormat(0), environment))
                                 .thenCompose(isUsed -> isUsed
                                         ? CompletableFuture.completedFuture(null)

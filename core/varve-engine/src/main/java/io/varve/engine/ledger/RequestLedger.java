@@ -20,8 +20,6 @@ import io.varve.protocol.v1.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -77,20 +75,19 @@ public final class RequestLedger {
         putEntry(batch, database, id, UNKNOWN_OUTCOME);
     }
 
-    /** Returns, newest first, up to {@code maxCount} ids of {@code database} that follow {@code previous} and were issued from {@code minTimeMillis} on. */
-    public static List<RequestId> listIds(
-            IndexView view, String database, long minTimeMillis, @Nullable RequestId previous, int maxCount) {
-        byte[] startKey = previous == null ? new byte[0] : Keys.getPrefixEnd(encodeKey(database, previous));
-        Cursor cursor = view.scan(Family.LEDGER, startKey, getFirstKeyBefore(minTimeMillis));
-        List<RequestId> ids = new ArrayList<>();
-        while (ids.size() < maxCount && cursor.next()) {
-            if (Keys.decodeName(cursor.getKey(), ID_BYTES).equals(database)) {
-                ByteBuffer key = ByteBuffer.wrap(cursor.getKey());
-                long highBits = Keys.invertOrder(key.getLong()) << Short.SIZE | Short.toUnsignedLong(key.getShort());
-                ids.add(new RequestId(new UUID(highBits, key.getLong())));
-            }
-        }
-        return ids;
+    /** Scans newest first. */
+    static Cursor scanCoveredEntries(IndexView view, byte[] startKey) {
+        return view.scan(Family.LEDGER, startKey, getFirstKeyBefore(ShardCounter.LEDGER_HORIZON.get(view)));
+    }
+
+    static String decodeDatabase(byte[] key) {
+        return Keys.decodeName(key, ID_BYTES);
+    }
+
+    static RequestId decodeId(byte[] key) {
+        ByteBuffer fields = ByteBuffer.wrap(key);
+        long highBits = Keys.invertOrder(fields.getLong()) << Short.SIZE | Short.toUnsignedLong(fields.getShort());
+        return new RequestId(new UUID(highBits, fields.getLong()));
     }
 
     private static FailureException newRestoredException(String database, RequestId id) {

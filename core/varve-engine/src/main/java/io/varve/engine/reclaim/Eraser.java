@@ -89,11 +89,12 @@ public final class Eraser {
                                 decision.getShardTimeMillis(),
                                 decision.getLogPosition() - ShardCounter.REPACKED_POSITION.get(decision.getView()))))
                 .thenCompose(progress -> {
-                    if (unfinishedBatch != null) {
-                        return continueBatch(unfinishedBatch, isRepacked);
-                    }
                     items.removeIf(item -> item.entry().hasUploadGeneration()
                             || item.entry().getReleaseTimeMs() >= journalCleanupMillis.getAsLong());
+                    if (unfinishedBatch != null) {
+                        return continueBatch(unfinishedBatch, isRepacked)
+                                .thenCompose(ignored -> purgeBesideStalledBatch(items, progress.timeMillis()));
+                    }
                     if (progress.timeMillis() < nextPurgeMillis
                             || (items.isEmpty() && progress.segmentBacklog() < MAX_SEGMENT_BACKLOG)) {
                         return CompletableFuture.completedFuture(null);
@@ -103,6 +104,16 @@ public final class Eraser {
                             .requestCheckpoint()
                             .thenCompose(root -> continueBatch(createBatch(items, root.getCheckpoint()), isRepacked));
                 });
+    }
+
+    /** A restore waits only for the purge of the index, which must not depend on the deletion of segments in a failed zone. */
+    private CompletableFuture<Void> purgeBesideStalledBatch(List<ErasureQueue.Item> items, long timeMillis) {
+        items.removeIf(item -> item.entry().getIsIndexPurged());
+        if (unfinishedBatch == null || items.isEmpty() || timeMillis < nextPurgeMillis) {
+            return CompletableFuture.completedFuture(null);
+        }
+        nextPurgeMillis = timeMillis + purgeIntervalMillis;
+        return checkpoints.requestCheckpoint().thenCompose(root -> purgeDatabases(items, /* isRepacked= */ false));
     }
 
     /** Returns the next page of the queue, and advances its purged items through the sweeps. */
@@ -168,15 +179,23 @@ public final class Eraser {
                 .purgeRanges(PURGED_FAMILIES, ranges)
                 .thenCompose(ignored -> checkpoints.requestCheckpoint())
                 .thenCompose(ignored -> sweeper.sweepCheckpoint())
-                .thenCompose(ignored -> isRepacked ? recordPurge(items) : CompletableFuture.completedFuture(null));
+                .thenCompose(ignored -> recordPurge(items, isRepacked));
     }
 
-    private CompletableFuture<Void> recordPurge(List<ErasureQueue.Item> items) {
+    private CompletableFuture<Void> recordPurge(List<ErasureQueue.Item> items, boolean isRepacked) {
+        if (!isRepacked && items.stream().allMatch(item -> item.entry().getIsIndexPurged())) {
+            return CompletableFuture.completedFuture(null);
+        }
         Iterator<List<ErasureQueue.Item>> pages =
                 Lists.partition(items, context.getStepEntryCount()).iterator();
         return context.repeatSteps(() -> {
             List<ErasureQueue.Item> page = pages.next();
             return context.stateMachine().decide(decision -> {
+                if (!isRepacked) {
+                    page.forEach(item -> item.replaceEntry(
+                            decision.getBatch(), item.entry().toBuilder().setIsIndexPurged(true)));
+                    return pages.hasNext();
+                }
                 // A refused or re-sent commit can have uploaded a further copy of a block.
                 long generation = context.uploadGenerations().acquireGeneration(decision.getView());
                 page.forEach(item -> item.replaceEntry(

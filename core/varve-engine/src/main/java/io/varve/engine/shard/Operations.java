@@ -16,8 +16,8 @@ import io.varve.engine.catalog.Tags;
 import io.varve.engine.catalog.Versions;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.Deduplicator;
+import io.varve.engine.ledger.ImportLedger;
 import io.varve.engine.ledger.Outcomes;
-import io.varve.engine.ledger.RequestLedger;
 import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
@@ -77,10 +77,7 @@ final class Operations {
                 Expiry.expireVersions(decision, request, findMinBaseVersion(decision.getView(), request));
             case SET_POLICY -> Policies.setPolicy(decision, request);
             case RESTORE_PAGE ->
-                DatabaseImport.restorePage(
-                        decision,
-                        request,
-                        id -> RequestLedger.recordUnknownOutcome(decision.getBatch(), request.getDatabase(), id));
+                DatabaseImport.restorePage(decision, request, new ImportLedger(decision, request.getDatabase()));
             case CREATE_DATABASE -> Databases.createDatabase(decision, request);
             case DROP_DATABASE -> {
                 Transactions.abortAllTransactions(decision, request.getDatabase());

@@ -368,7 +368,7 @@ class ClusterBackupTest {
                 .forEach((testbed, message) -> assertThatThrownBy(() -> source.environment.await(
                                 ClusterIdentity.readOrCreate(testbed.connectStore("node"), source.environment, 1)))
                         .hasMessageContaining(message));
-        assertThat(readObjects(destination)).containsOnlyKeys("restore");
+        assertThat(readObjects(destination)).containsOnlyKeys("restore", "shards/0/root");
     }
 
     @Test
@@ -474,7 +474,7 @@ class ClusterBackupTest {
                 Iterables.getOnlyElement(IndexWriter.getFiles(source.readRoot().manifest())));
     }
 
-    private static byte[] invertBit(byte[] bytes, int offset) {
+    static byte[] invertBit(byte[] bytes, int offset) {
         byte[] damaged = bytes.clone();
         damaged[offset] ^= 1;
         return damaged;
@@ -490,17 +490,16 @@ class ClusterBackupTest {
         return source.environment.await(startBackup(source, backupTestbed.connectStore("backup")));
     }
 
-    private static CompletableFuture<BackupReport> startBackup(ShardFixture fixture, ObjectStore destination) {
+    static CompletableFuture<BackupReport> startBackup(ShardFixture fixture, ObjectStore destination) {
         return Backup.createBackup(fixture.connectStore(), destination, "", fixture.environment, newProgress());
     }
 
-    private static CompletableFuture<BackupReport> startRestore(
-            ShardFixture fixture, Testbed backup, ObjectStore destination) {
+    static CompletableFuture<BackupReport> startRestore(ShardFixture fixture, Testbed backup, ObjectStore destination) {
         return ClusterRestore.restoreCluster(
                 backup.connectStore("restore"), destination, fixture.environment, newProgress());
     }
 
-    private static ShardFixture restoreCluster(ShardFixture fixture, Testbed backup) {
+    static ShardFixture restoreCluster(ShardFixture fixture, Testbed backup) {
         Testbed destination = newTestbed(fixture);
         fixture.environment.await(startRestore(fixture, backup, destination.connectStore("restore")));
         return openCopy(fixture, destination);

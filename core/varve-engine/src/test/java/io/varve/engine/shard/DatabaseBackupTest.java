@@ -13,8 +13,6 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupReport;
-import io.varve.engine.backup.DatabaseRestore;
-import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateDatabase;
@@ -32,12 +30,10 @@ import io.varve.protocol.v1.RestorePage;
 import io.varve.storage.WriteResult;
 import io.varve.testkit.ProcessEnvironment;
 import io.varve.testkit.StoreConnection;
-import io.varve.testkit.Testbed;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -50,11 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DatabaseBackupTest {
-    private final ShardFixture fixture = new ShardFixture(1, ClusterBackupTest.OPTIONS);
-    private final TestNode leader = fixture.startLeaderWithDatabase();
-    private final Testbed backupTestbed = ClusterBackupTest.newTestbed(fixture);
-
+class DatabaseBackupTest extends BackupTestBase {
     @Test
     void holdsNoDataOfAnotherTenant() {
         leader.execute(
@@ -568,51 +560,5 @@ class DatabaseBackupTest {
         Request.Builder request = target.newRequest();
         request.getSetPolicyBuilder().getSettingsBuilder().setMaxCommitRate(100);
         assertThat(node.execute(request).hasFailure()).isFalse();
-    }
-
-    private void dropDatabase(String name) {
-        assertThat(leader.execute(fixture.newRequest()
-                                .setDatabase(name)
-                                .setDropDatabase(DropDatabase.getDefaultInstance()))
-                        .hasReceipt())
-                .isTrue();
-        fixture.environment.runFor(Duration.ofMinutes(1));
-    }
-
-    private BackupReport createBackup(String scope) {
-        return fixture.environment.await(Backup.createBackup(
-                fixture.connectStore(),
-                backupTestbed.connectStore("backup"),
-                scope,
-                fixture.environment,
-                newProgress()));
-    }
-
-    private BackupReport restoreDatabase(String name, int maxPageCount) {
-        DatabaseRestore.PageSender sender = (database, page) -> {
-            checkState(page.getIndex() < maxPageCount, "The restore was killed");
-            return leader.startUpload(fixture.newRequest().setDatabase(name).setRestorePage(page))
-                    .thenCompose(leader.shard::executeAsLeader)
-                    .thenApply(response -> {
-                        checkState(response.hasReceipt(), "%s", response);
-                        return (int) response.getReceipt().getVersion();
-                    });
-        };
-        String clusterId = HexFormat.of()
-                .toHexDigits(fixture.environment
-                        .await(ClusterIdentity.read(fixture.store, fixture.environment))
-                        .orElseThrow()
-                        .format()
-                        .clusterId());
-        return restoreDatabase(new DatabaseRestore.Destination(clusterId, name, sender));
-    }
-
-    private void restoreToOtherCluster(DatabaseRestore.PageSender sender) {
-        restoreDatabase(new DatabaseRestore.Destination("other", null, sender));
-    }
-
-    private BackupReport restoreDatabase(DatabaseRestore.Destination destination) {
-        return fixture.environment.await(DatabaseRestore.restoreDatabase(
-                backupTestbed.connectStore("restore"), DATABASE, destination, fixture.environment, newProgress()));
     }
 }

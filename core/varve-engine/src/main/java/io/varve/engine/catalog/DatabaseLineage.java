@@ -1,0 +1,58 @@
+package io.varve.engine.catalog;
+
+import io.varve.engine.format.BackupPage;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Keys;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells a database from its namesake in a copy of the store, which has the same cluster id and its own later versions. */
+public final class DatabaseLineage {
+    private static final int PAGE_DATABASE_COUNT = 100;
+
+    /** A database at the time of a backup. */
+    public record Head(String name, DatabaseEntry entry) {}
+
+    private DatabaseLineage() {}
+
+    /** Returns the heads that follow {@code afterName}, which is empty for the first page. */
+    public static List<Head> listHeads(IndexView view, String afterName) {
+        Cursor cursor = view.scan(Family.DATABASES, Keys.getPrefixEnd(Keys.encode(afterName)), Keys.getNamesEnd());
+        List<Head> heads = new ArrayList<>();
+        while (heads.size() < PAGE_DATABASE_COUNT && cursor.next()) {
+            heads.add(new Head(Keys.decodeName(cursor.getKey(), 0), Databases.DATABASES.parseValue(cursor.getValue())));
+        }
+        return heads;
+    }
+
+    /** Returns the head of the database whose export begins with {@code firstPage}. */
+    public static Head decodeHead(String name, BackupPage firstPage) {
+        return new Head(
+                name, Databases.DATABASES.parseValue(firstPage.getEntries(0).getValue()));
+    }
+
+    /** Returns whether {@code view} proves that it never had the version of {@code earlier}. An expired version proves nothing. */
+    public static boolean hasDiverged(IndexView view, Head earlier) {
+        DatabaseEntry current = Databases.findEntry(view, earlier.name);
+        if (earlier.entry.getDropped() || (current != null && current.hasPendingImport())) {
+            return false;
+        }
+        if (current == null || !mayContinue(earlier.entry, current)) {
+            return true;
+        }
+        long version = earlier.entry.getVersion();
+        return !current.getDropped()
+                && version >= Math.max(current.getFirstVersion(), Retention.getHorizon(current))
+                && Versions.readHeader(view, earlier.name, version).getCommitTimeMs()
+                        != earlier.entry.getCommitTimeMs();
+    }
+
+    static boolean mayContinue(DatabaseEntry earlier, DatabaseEntry current) {
+        return current.getVersion() == earlier.getVersion()
+                ? current.getCommitTimeMs() == earlier.getCommitTimeMs()
+                : current.getVersion() > earlier.getVersion();
+    }
+}

@@ -1,0 +1,29 @@
+package io.varve.engine.ledger;
+
+import io.varve.engine.catalog.DatabaseImport;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Decision;
+import io.varve.engine.state.ShardCounter;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.Manifest;
+
+/** The ledger entries of one database, as an import of its backup uses them. */
+public record ImportLedger(Decision decision, String database) implements DatabaseImport.Ledger {
+    @Override
+    public void recordUnknownOutcome(RequestId id) {
+        RequestLedger.recordUnknownOutcome(decision.getBatch(), database, id);
+    }
+
+    @Override
+    public boolean deniesCommit(Manifest manifest) {
+        IndexView view = decision.getView();
+
+        if (manifest.getRequestId().isEmpty()) {
+            return false;
+        }
+        RequestId id = RequestId.parse(manifest.getRequestId());
+        return RequestLedger.isCovered(view, id)
+                && id.getIssueTimeMillis() >= ShardCounter.RESTORE_HORIZON.get(view)
+                && RequestLedger.findEntry(view, database, id) == null;
+    }
+}

@@ -1,0 +1,148 @@
+package io.varve.engine.shard;
+
+import static io.varve.engine.shard.ClusterBackupTest.assertHealthy;
+import static io.varve.engine.shard.ClusterBackupTest.invertBit;
+import static io.varve.engine.shard.ClusterBackupTest.newProgress;
+import static io.varve.engine.shard.ClusterBackupTest.readObjects;
+import static io.varve.engine.shard.ClusterBackupTest.replaceTable;
+import static io.varve.engine.shard.ClusterBackupTest.restoreCluster;
+import static io.varve.engine.shard.ClusterBackupTest.startRestore;
+import static io.varve.engine.shard.ShardFixture.DATABASE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import io.varve.engine.backup.Backup;
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.testkit.StoreConnection;
+import io.varve.testkit.Testbed;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a backup may reuse, replace and delete in its destination. */
+class BackupDestinationTest extends BackupTestBase {
+    @ParameterizedTest
+    @ValueSource(strings = {"/data/", "/pack/", "/index/"})
+    void failsInsteadOfReusingADamagedObject(String directory) {
+        leader.execute(leader.uploadBlocks(fixture.newCommit("uploaded")));
+        leader.execute(fixture.newCommit("inline"));
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        fixture.environment.await(leader.shard.stepDown());
+        createBackup("");
+        Map<String, byte[]> objects = new TreeMap<>(readObjects(backupTestbed));
+        String key = Iterables.find(objects.keySet(), name -> name.contains(directory));
+        byte[] bytes = objects.get(key);
+
+        for (byte[] damaged : List.of(
+                invertBit(bytes, directory.equals("/index/") ? bytes.length - 24 : 0),
+                Arrays.copyOf(bytes, bytes.length / 2))) {
+            replaceObject(backupTestbed, key, damaged);
+            assertThatThrownBy(() -> createBackup("")).hasMessageContaining(key);
+        }
+
+        backupTestbed.store().getObjects().delete(List.of(key)).join();
+        createBackup("");
+        assertHealthy(restoreCluster(fixture, backupTestbed));
+    }
+
+    @Test
+    void replacesEachDamagedPage() {
+        leader.execute(fixture.newCommit("first"));
+        createBackup(DATABASE);
+        Maps.filterKeys(readObjects(backupTestbed), key -> key.startsWith("pages/"))
+                .forEach((key, bytes) -> replaceObject(backupTestbed, key, invertBit(bytes, 0)));
+
+        createBackup(DATABASE);
+
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        assertThat(leader.readTable("copy", 1)).containsExactly("first");
+    }
+
+    @Test
+    void resumedRestoreVerifiesItsEarlierCopies() {
+        replaceTable(fixture, leader);
+        createBackup("");
+        Testbed destination = ClusterBackupTest.newTestbed(fixture);
+        StoreConnection killed = destination.connectStore("killed");
+        killed.holdRequests("put cluster");
+        startRestore(fixture, backupTestbed, killed);
+        fixture.environment.runFor(Duration.ofSeconds(5));
+        String key = leader.locateFirstBlock();
+        replaceObject(destination, key, invertBit(readObjects(destination).get(key), 0));
+
+        assertThatThrownBy(() -> fixture.environment.await(
+                        startRestore(fixture, backupTestbed, destination.connectStore("restore"))))
+                .hasMessageContaining(key);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'',0", "'',2", "'',5", DATABASE + ",0", DATABASE + ",2", DATABASE + ",5"})
+    void copyOfTheStoreNeverReplacesTheBackupOfTheOriginal(String scope, int copyCommitCount) {
+        ShardFixture copy = copyStore();
+        leader.execute(fixture.newCommit("first"));
+        leader.execute(fixture.newCommit("second"));
+        createBackup(scope);
+        TestNode copyLeader = copy.startLeader();
+        IntStream.range(0, copyCommitCount).forEach(index -> copyLeader.execute(copy.newCommit("rehearsal")));
+        Testbed destination = copyBackup(backupTestbed, ClusterBackupTest.newTestbed(copy));
+
+        assertThatThrownBy(() -> copy.environment.await(Backup.createBackup(
+                        copy.connectStore(),
+                        destination.connectStore("backup"),
+                        scope,
+                        copy.environment,
+                        newProgress())))
+                .hasMessageContaining("use another URI");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", DATABASE})
+    void refusesADestinationThatAlsoHoldsACluster(String scope) {
+        createBackup(scope);
+        fixture.listPrefix("").forEach(key -> replaceObject(backupTestbed, key, fixture.readObject(key)));
+        Set<String> keys = readObjects(backupTestbed).keySet();
+
+        assertThatThrownBy(() -> createBackup(scope)).hasMessageContaining("holds a cluster");
+
+        assertThat(readObjects(backupTestbed)).containsOnlyKeys(keys);
+    }
+
+    @Test
+    void noNodeStartsOnAStoreThatAlsoHoldsABackup() {
+        createBackup("");
+        fixture.listPrefix("").forEach(key -> replaceObject(backupTestbed, key, fixture.readObject(key)));
+
+        assertThatThrownBy(() -> fixture.environment.await(
+                        ClusterIdentity.readOrCreate(backupTestbed.connectStore("node"), fixture.environment, 1)))
+                .hasMessageContaining("backup");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", DATABASE})
+    void deletesNoObjectOfAStoreUnderItsPrefix(String scope) {
+        createBackup(scope);
+        List<String> foreignKeys = new ArrayList<>();
+        for (String prefix : List.of(
+                "shards/0/", "shards/0/data/1/", "shards/0/snapshot/", "shards/0/pack/", "pages/", "pages/a-1/")) {
+            Iterables.concat(fixture.listPrefix(""), readObjects(backupTestbed).keySet())
+                    .forEach(key -> foreignKeys.add(prefix + key));
+        }
+        foreignKeys.forEach(key -> replaceObject(backupTestbed, key, new byte[1]));
+
+        createBackup(scope);
+
+        assertThat(readObjects(backupTestbed).keySet()).containsAll(foreignKeys);
+    }
+}
