@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.UndecidedSlotException;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StorageException;
 import java.util.HashSet;
@@ -35,6 +36,8 @@ final class SnapshotRetry {
         return attempt.get().exceptionallyCompose(error -> {
             if (remainingCount == 0
                     || !(Futures.unwrapCause(error) instanceof StorageException)
+                    // The stream's reader has already waited for a node.
+                    || Futures.unwrapCause(error) instanceof UndecidedSlotException
                     || source.getZonesByStream().isEmpty()) {
                 return CompletableFuture.failedFuture(error);
             }

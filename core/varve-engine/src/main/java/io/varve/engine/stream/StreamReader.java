@@ -42,8 +42,8 @@ public final class StreamReader {
     /** A seal that is sent much later would stop a writer that nobody suspects any more. */
     private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    /** A running node ends a stream with a failed zone well within this many seconds. */
-    private static final int UNDECIDED_TIMEOUT_SECONDS = 20;
+    /** A running node ends a stream with a failed zone well within this time. */
+    private static final long UNDECIDED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(18);
 
     /**
      * The sections of one epoch in a range of slots.
@@ -70,13 +70,16 @@ public final class StreamReader {
 
     private boolean isBusy;
 
+    /** Since when every walk has found an undecided slot. Later callers do not wait for it again. */
+    private @Nullable Long undecidedSinceNanos;
+
     StreamReader(StoreClient store, long streamId, SegmentCache cache, boolean isReadOnly) {
         this.store = store;
         this.streamId = streamId;
         this.slots = Slots.open(store, streamId);
         this.cache = cache;
         this.isReadOnly = isReadOnly;
-        this.tailBarrier = SharedBarrier.newSerialBarrier(store, () -> walkToDecidedTail(UNDECIDED_TIMEOUT_SECONDS));
+        this.tailBarrier = SharedBarrier.newSerialBarrier(store, this::walkToDecidedTail);
     }
 
     /**
@@ -234,28 +237,33 @@ public final class StreamReader {
         return result;
     }
 
-    private CompletableFuture<Void> walkToDecidedTail(int remainingSeconds) {
-        return walkToTail().exceptionallyCompose(error -> resolveUndecidedSlot(error, remainingSeconds));
+    private CompletableFuture<Void> walkToDecidedTail() {
+        return walkToTail().exceptionallyCompose(this::resolveUndecidedSlot).thenRun(() -> undecidedSinceNanos = null);
     }
 
     /** S10: only a published end decides a slot on which the available zones disagree. Other errors are passed on. */
-    private CompletableFuture<Void> resolveUndecidedSlot(Throwable error, int remainingSeconds) {
+    private CompletableFuture<Void> resolveUndecidedSlot(Throwable error) {
         if (!(Futures.unwrapCause(error) instanceof UndecidedSlotException)) {
             return CompletableFuture.failedFuture(error);
         }
         return refreshRecord()
                 .thenCompose(ignored -> isReadOnly && !hasEnded()
-                        ? awaitOtherSealer(error, remainingSeconds)
+                        ? awaitOtherSealer(error)
                         : sealStream(0, false).thenAccept(endSlot -> {}));
     }
 
-    private CompletableFuture<Void> awaitOtherSealer(Throwable error, int remainingSeconds) {
-        return remainingSeconds == 0
+    private CompletableFuture<Void> awaitOtherSealer(Throwable error) {
+        long nowNanos = store.getEnvironment().nanoTime();
+        if (undecidedSinceNanos == null) {
+            undecidedSinceNanos = nowNanos;
+        }
+        return nowNanos - undecidedSinceNanos >= UNDECIDED_TIMEOUT_NANOS
                 ? CompletableFuture.failedFuture(error)
-                : CompletableFuture.completedFuture(remainingSeconds - 1)
-                        .thenComposeAsync(
-                                this::walkToDecidedTail,
-                                task -> store.getEventLoop().schedule(TimeUnit.SECONDS.toNanos(1), task));
+                : startDelay(TimeUnit.SECONDS.toNanos(1)).thenCompose(ignored -> walkToDecidedTail());
+    }
+
+    boolean isIdle() {
+        return tailBarrier.isIdle();
     }
 
     /** A gap that is now known to be durable was the tail only if its segment has arrived since. Otherwise it is a loss. */

@@ -30,18 +30,24 @@ public final class StreamZones {
 
     private StreamZones() {}
 
-    /** Writes a fresh marker to each of {@code uris}, and fails unless all are confirmed. If {@code maySubstitute}, the main store replaces the first that fails. */
-    static CompletableFuture<List<Zone>> createMarkers(StoreClient store, List<String> uris, boolean maySubstitute) {
+    /** Writes a fresh marker to each of {@code uris}, and fails unless all are confirmed and pass {@code check}. If {@code maySubstitute}, the main store replaces the first that fails. */
+    static CompletableFuture<List<Zone>> createMarkers(
+            StoreClient store, ZoneCheck check, List<String> uris, boolean maySubstitute) {
         AtomicBoolean hasSubstitute = new AtomicBoolean(!maySubstitute || uris.contains(ZoneOpener.SUBSTITUTE_URI));
         return CompletableFuture.supplyAsync(
-                        () -> uris.stream()
-                                .map(uri -> writeMarker(store, uri)
-                                        .exceptionallyComposeAsync(
-                                                error -> hasSubstitute.getAndSet(true)
-                                                        ? CompletableFuture.failedFuture(error)
-                                                        : writeSubstituteMarker(store, error),
-                                                store.getEventLoop()))
-                                .toList(),
+                        () -> {
+                            List<Zone> zones = uris.stream()
+                                    .map(uri -> newZone(store, uri))
+                                    .toList();
+                            return zones.stream()
+                                    .map(zone -> writeMarker(zone, zones, check)
+                                            .exceptionallyComposeAsync(
+                                                    error -> hasSubstitute.getAndSet(true)
+                                                            ? CompletableFuture.failedFuture(error)
+                                                            : writeSubstituteMarker(store, check, error),
+                                                    store.getEventLoop()))
+                                    .toList();
+                        },
                         store.getEventLoop())
                 .thenCompose(writes -> Futures.collectResults(writes)
                         .whenCompleteAsync(
@@ -54,17 +60,21 @@ public final class StreamZones {
                                 store.getEventLoop()));
     }
 
-    private static CompletableFuture<Zone> writeSubstituteMarker(StoreClient store, Throwable zoneError) {
+    private static CompletableFuture<Zone> writeSubstituteMarker(
+            StoreClient store, ZoneCheck check, Throwable zoneError) {
         LOGGER.warn(
                 "The main store replaces a log store until that answers: {}",
                 Futures.unwrapCause(zoneError).getMessage());
-        return writeMarker(store, ZoneOpener.SUBSTITUTE_URI);
+        return writeMarker(newZone(store, ZoneOpener.SUBSTITUTE_URI), List.of(), check);
+    }
+
+    private static Zone newZone(StoreClient store, String uri) {
+        return new Zone(
+                uri, store.newZoneChild(uri), store.getEnvironment().getRandom().nextLong());
     }
 
     /** S8: sends one attempt only, because a second could arrive after the zone has lost its data. */
-    private static CompletableFuture<Zone> writeMarker(StoreClient store, String uri) {
-        Zone zone = new Zone(
-                uri, store.newZoneChild(uri), store.getEnvironment().getRandom().nextLong());
+    private static CompletableFuture<Zone> writeMarker(Zone zone, List<Zone> zones, ZoneCheck check) {
         CompletableFuture<Zone> write = zone.store()
                 .getStore()
                 .putIfAbsent(zone.getMarkerKey(), ByteBuffer.allocate(1))
@@ -76,7 +86,14 @@ public final class StreamZones {
                             "The log store '" + zone.uri() + "' did not confirm a write: " + result, null);
                 });
         zone.store().limitWriteDuration(write, zone.getMarkerKey() + "' in '" + zone.uri(), MARKER_TIMEOUT);
-        return write;
+        return write.thenComposeAsync(
+                        ignored -> check.checkZone(zone, zones).whenComplete((result, error) -> {
+                            if (error != null) {
+                                zone.store().deleteObjects(List.of(zone.getMarkerKey()));
+                            }
+                        }),
+                        zone.store().getEventLoop())
+                .thenApply(ignored -> zone);
     }
 
     static CompletableFuture<Void> writeZones(StoreClient store, long streamId, List<Zone> zones) {

@@ -131,7 +131,9 @@ public final class Streams {
     }
 
     private void discardIdleReaders() {
-        readers.keySet().retainAll(usedStreamIds);
+        readers.entrySet()
+                .removeIf(entry -> !usedStreamIds.contains(entry.getKey())
+                        && entry.getValue().isIdle());
         usedStreamIds.clear();
         if (readers.isEmpty()) {
             cache.clear();

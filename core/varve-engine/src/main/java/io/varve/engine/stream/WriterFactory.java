@@ -24,6 +24,7 @@ final class WriterFactory {
     private final StreamOptions options;
     private final Roots roots;
     private final ZoneMonitor zoneMonitor;
+    private final ZoneCheck zoneCheck;
     private final Consumer<String> failureListener;
     private final Consumer<StreamWriter> sealer;
     private final AtomicLong voluntaryStopCount = new AtomicLong();
@@ -45,6 +46,7 @@ final class WriterFactory {
         this.parentStore = parentStore;
         this.options = options;
         this.roots = roots;
+        this.zoneCheck = new ZoneCheck(parentStore);
         this.failureListener = failureListener;
         this.zoneMonitor = new ZoneMonitor(parentStore, this::leaveZone);
         // An invalid URI fails the start, and no takeover waits for an adapter to load.
@@ -117,7 +119,7 @@ final class WriterFactory {
     private CompletableFuture<List<Zone>> selectZones(List<String> uris) {
         return uris.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : StreamZones.createMarkers(parentStore, uris, /* maySubstitute= */ true)
+                : StreamZones.createMarkers(parentStore, zoneCheck, uris, /* maySubstitute= */ true)
                         .exceptionally(error -> {
                             LOGGER.warn(
                                     "The log uses the main store until all log stores answer: {}",
@@ -151,7 +153,7 @@ final class WriterFactory {
             if (store.isClosed()) {
                 return;
             }
-            StreamZones.createMarkers(parentStore, options.logStores(), /* maySubstitute= */ false)
+            StreamZones.createMarkers(parentStore, zoneCheck, options.logStores(), /* maySubstitute= */ false)
                     .whenComplete((zones, error) -> {
                         if (error == null) {
                             replaceWriter(

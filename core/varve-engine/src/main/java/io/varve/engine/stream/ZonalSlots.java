@@ -47,7 +47,7 @@ final class ZonalSlots implements Slots {
         ByteBuffer object =
                 store.getFormat().encodeObject(key, ObjectType.STREAM_SEGMENT, blocks, footer.toByteString());
         return loadZones().thenCompose(zones -> {
-            ZoneVote vote = new ZoneVote();
+            ZoneVote vote = new ZoneVote(ZoneVote.WRITER_TIMEOUT_NANOS);
             for (Zone zone : zones) {
                 vote.addReply(zone, createObject(zone, key, object, vote).thenApply(token -> token.map(own -> footer)));
             }
@@ -76,13 +76,17 @@ final class ZonalSlots implements Slots {
     }
 
     private CompletableFuture<Optional<SegmentFooter>> probeKey(List<Zone> zones, String key, long delayNanos) {
-        ZoneVote vote = new ZoneVote();
+        long startNanos = store.getEnvironment().nanoTime();
+        ZoneVote vote = new ZoneVote(ZoneVote.WALKER_TIMEOUT_NANOS);
         zones.forEach(zone -> vote.addReply(zone, readKey(zone.store(), key)));
         vote.tie.thenRun(() -> store.getEventLoop().schedule(delayNanos, () -> {
             if (delayNanos >= MAX_REPROBE_DELAY_NANOS) {
                 vote.majority.completeExceptionally(new UndecidedSlotException(key));
             } else if (!vote.majority.isDone()) {
-                Futures.propagateResult(probeKey(zones, key, 2 * delayNanos), vote.majority);
+                // A slow zone has given the writer as much time as the delays would.
+                boolean isSlow = store.getEnvironment().nanoTime() - startNanos > MAX_REPROBE_DELAY_NANOS;
+                Futures.propagateResult(
+                        probeKey(zones, key, isSlow ? MAX_REPROBE_DELAY_NANOS : 2 * delayNanos), vote.majority);
             }
         }));
         return vote.majority;
@@ -136,7 +140,7 @@ final class ZonalSlots implements Slots {
     /** Returns true if two zones hold a seal, or false once the segment survives the loss of a zone. */
     private CompletableFuture<Boolean> sealKey(List<Zone> zones, String key) {
         ByteBuffer seal = store.getFormat().encodeObject(key, ObjectType.SEAL, List.of(), ByteString.EMPTY);
-        ZoneVote vote = new ZoneVote();
+        ZoneVote vote = new ZoneVote(ZoneVote.WALKER_TIMEOUT_NANOS);
         for (Zone zone : zones) {
             vote.addReply(
                     zone,

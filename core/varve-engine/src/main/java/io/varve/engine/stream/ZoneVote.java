@@ -10,17 +10,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the zones' replies about one slot. A reply is its segment or empty. Confined to one event loop. */
 final class ZoneVote {
-    private static final long TIMEOUT_AFTER_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A writer can continue in a new stream. */
+    static final long WRITER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** The reply on which two verified zones agree (S8). It fails when two zones have failed, or soon after one has. */
+    /** A walker has no alternative to the two remaining zones, and needs several requests to each. */
+    static final long WALKER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** The reply on which two verified zones agree (S8). It fails when two zones have failed, or at the timeout after one has. */
     final CompletableFuture<Optional<SegmentFooter>> majority = new CompletableFuture<>();
 
     /** Completes with the zone that has the segment, if the first two verified replies differ. */
     final CompletableFuture<Zone> tie = new CompletableFuture<>();
 
     private final Multiset<Boolean> verifiedReplies = HashMultiset.create();
+    private final long timeoutAfterFailureNanos;
     private @Nullable Zone copyHolder;
     private int failureCount;
+
+    ZoneVote(long timeoutAfterFailureNanos) {
+        this.timeoutAfterFailureNanos = timeoutAfterFailureNanos;
+    }
 
     void addReply(Zone zone, CompletableFuture<Optional<SegmentFooter>> reply) {
         reply.thenCompose(zone::verifyReply).whenComplete((segment, error) -> {
@@ -32,7 +41,7 @@ final class ZoneVote {
                 // A write to another zone may be retried without limit.
                 zone.store()
                         .getEventLoop()
-                        .schedule(TIMEOUT_AFTER_FAILURE_NANOS, () -> majority.completeExceptionally(error));
+                        .schedule(timeoutAfterFailureNanos, () -> majority.completeExceptionally(error));
             }
         });
     }

@@ -18,6 +18,7 @@ public final class MutationDetector {
             SlowKeyScenarioTest.class,
             ZonalLogTest.class,
             LostSegmentTest.class,
+            ZoneFailureTest.class,
             IdentityScenarioTest.class,
             ZoneOwnershipTest.class,
             JobOutcomeTest.class,

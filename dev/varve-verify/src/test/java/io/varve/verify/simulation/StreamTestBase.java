@@ -36,6 +36,9 @@ import org.junit.jupiter.api.AfterEach;
 
 /** Two shards in any number of processes, without placement, so that a test decides every takeover. */
 abstract class StreamTestBase implements Scenario {
+    /** Makes a second URI for a zone. */
+    static final String ALIAS_SUFFIX = "?alias";
+
     private static final EngineOptions OPTIONS = EngineOptions.DEFAULT
             .withCheckpointInterval(Duration.ofMillis(100))
             .withSweepInterval(Duration.ofMillis(250));
@@ -125,7 +128,7 @@ abstract class StreamTestBase implements Scenario {
                     connection,
                     format,
                     process.getEnvironment(),
-                    uri -> zoneConnections.get(SimulatedZones.URIS.indexOf(uri)));
+                    uri -> zoneConnections.get(SimulatedZones.URIS.indexOf(uri.replace(ALIAS_SUFFIX, ""))));
             ShardContext context = new ShardContext(
                     store,
                     new IndexCache(1 << 20, process.getEnvironment()),
