@@ -1,5 +1,6 @@
 """An append stores each value exactly, or names its column and commits nothing."""
 
+import asyncio
 import datetime as dt
 import math
 import uuid
@@ -14,6 +15,8 @@ import pytest
 from local_cluster import LocalCluster
 
 import varve
+from varve._job import Job
+from varve.v1.service_pb2 import Request, Response
 
 UNIT_NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 1000, "ns": 1}
 INTEGER_TYPES = [f"{sign}int{bits}" for sign in ("", "u") for bits in (8, 16, 32, 64)]
@@ -136,3 +139,20 @@ def test_refuses_time_that_sql_reads_as_infinity(database: varve.Database) -> No
     for value in (pd.Timestamp.min, pd.Timestamp.max):
         with pytest.raises(varve.InvalidRequestError, match="column 'x' has the first or the last time"):
             database.get_table("events").append(pd.DataFrame({"x": [value]}))
+
+
+@pytest.mark.parametrize("row_count", [1, 500_000])
+def test_running_append_follows_rename_after_expiry(
+    cluster: LocalCluster, database: varve.Database, monkeypatch: pytest.MonkeyPatch, row_count: int
+) -> None:
+    async def send_after_rename(job: Job, request: Request) -> Response:
+        monkeypatch.undo()
+        for names in (["a", "c"], ["c", "b"]):
+            await asyncio.to_thread(cluster.run_command, "table", "rename-column", database.name, "events", *names)
+        await asyncio.to_thread(cluster.run_command, "expire", database.name, "--keep-versions=1", "--yes")
+        return await job.send_attempt(request)
+
+    cluster.run_command("table", "create", database.name, "events", "a=BIGINT")
+    monkeypatch.setattr(Job, "send_attempt", send_after_rename)
+    database.get_table("events").append({"a": np.arange(row_count)})
+    assert database.get_snapshot().read_table("events").to_arrow().to_pydict() == {"b": [*range(row_count)]}

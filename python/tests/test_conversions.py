@@ -54,6 +54,8 @@ def create_object_frames(values: list[Any]) -> list[object]:
         [[1], "a"],
         [["a"], "bc"],
         [pd.DateOffset(n=2, months=1)],
+        [pd.DateOffset()],
+        [pd.DateOffset(hours=1.5)],
         [2**70],
         [object()],
     ],

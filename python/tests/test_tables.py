@@ -151,10 +151,10 @@ def test_concurrent_appends_create_one_table(database: varve.Database) -> None:
 
 def test_refuses_rows_that_expand_without_bound(database: varve.Database) -> None:
     events = database.get_table("events")
-    events.append(pa.schema({"vector": pa.list_(pa.float64(), 4096)}).empty_table())
+    events.append(pa.schema({"vector": pa.list_(pa.list_(pa.float64(), 4096))}).empty_table())
 
     with pytest.raises(varve.InvalidRequestError, match="needs more than"):
-        events.append({"vector": pa.nulls(100_000)})
+        events.append({"vector": [[None] * 100_000]})
 
 
 def test_sql_has_duckdb_semantics(database: varve.Database) -> None:

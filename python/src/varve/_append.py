@@ -10,7 +10,14 @@ from collections import OrderedDict
 import pyarrow as pa
 import xxhash
 
-from varve._arrow import compute_max_row_count, describe_schema, read_column_widths, serialize_chunks, split_chunk
+from varve._arrow import (
+    apply_renames,
+    compute_max_row_count,
+    describe_schema,
+    read_column_widths,
+    serialize_chunks,
+    split_chunk,
+)
 from varve._fingerprint import compute_fingerprint
 from varve._job import Job, generate_request_id, is_unrecorded_conflict
 from varve._scan import check_typed_table
@@ -132,9 +139,18 @@ class Append:
             # Rows are also invalid for a stale schema that lacks one of their columns.
             if not is_unrecorded_conflict(response.failure) and response.failure.outcome_class != failures.INVALID:
                 return response
+            previous_version, previous_generation = self._metadata_version, self._table_generation
             metadata = await self._refresh_metadata()
             if metadata == change.expected_metadata:
                 return response
+            # Cached metadata may be older than a rename that the caller knows of.
+            renamed = apply_renames(operation.rows, change.expected_metadata, metadata) if previous_version else None
+            if (
+                renamed
+                and renamed != operation.rows
+                and not await self._job.run_step(self._may_be_replaced(previous_version, previous_generation))
+            ):
+                operation.rows = renamed
             change.expected_metadata = metadata
 
     async def _send_staged_commit(self, handle: TransactionHandle) -> Response:

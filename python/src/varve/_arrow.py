@@ -58,11 +58,28 @@ def convert_frame(frame: Frame) -> pa.Table | pa.RecordBatch:
 @functools.lru_cache(256)
 def read_column_widths(metadata: bytes) -> dict[str, int]:
     """Returns the size of a null by the lower-case name of each column, or nothing if `metadata` is no schema."""
+    return {field.name.lower(): estimate_null_bytes(field.type) for field in _read_fields(metadata)}
+
+
+def apply_renames(chunk: bytes, old_metadata: bytes, new_metadata: bytes) -> bytes:
+    """Returns `chunk` with the names that the columns of `old_metadata` have in `new_metadata`."""
+    names = {_get_stored_name(field): field.name for field in _read_fields(new_metadata)}
+    new_names = {field.name: names.get(_get_stored_name(field), field.name) for field in _read_fields(old_metadata)}
+    renames = {old_name.lower(): name for old_name, name in new_names.items() if name != old_name}
+    rows = pa.ipc.open_stream(chunk).read_next_batch()
+    schema = pa.schema(field.with_name(renames.get(field.name.lower(), field.name)) for field in rows.schema)
+    return chunk if schema.names == rows.schema.names else b"".join((schema.serialize(), rows.serialize()))
+
+
+def _get_stored_name(field: pa.Field) -> bytes:
+    return bytes((field.metadata or {}).get(b"varve.stored_name.0", field.name.encode()))
+
+
+def _read_fields(metadata: bytes) -> list[pa.Field]:
     try:
-        schema = pa.ipc.read_schema(pa.py_buffer(metadata.partition(b"\n")[2]))
+        return list(pa.ipc.read_schema(pa.py_buffer(metadata.partition(b"\n")[2])))
     except (pa.ArrowInvalid, OSError):
-        return {}
-    return {field.name.lower(): estimate_null_bytes(field.type) for field in schema}
+        return []
 
 
 def compute_max_row_count(columns: tuple[str, ...], metadata: bytes) -> int:

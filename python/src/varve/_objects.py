@@ -48,7 +48,13 @@ def is_same_value(value: Any, stored: Any) -> bool:  # noqa: ANN401
         return is_sequence and all(map(is_same_value, value, stored))
     if isinstance(stored, pa.MonthDayNano) and not isinstance(value, pa.MonthDayNano):
         # A DateOffset of pandas can also have a multiplier, or absolute fields such as day=31.
-        return getattr(value, "n", 0) == 1 and not value.normalize and all(key.endswith("s") for key in value.kwds)
+        # Without any field it is one day.
+        return (
+            getattr(value, "n", 0) == 1
+            and not value.normalize
+            and bool(value.kwds)
+            and all(key.endswith("s") and count == int(count) for key, count in value.kwds.items())
+        )
     if isinstance(value, pa.Scalar):
         return is_same_value(value.as_py(), stored)
     # NumPy compares its numbers after rounding them to a common type.

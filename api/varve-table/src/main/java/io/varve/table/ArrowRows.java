@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.NullVector;
+import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -182,6 +183,11 @@ public final class ArrowRows {
 
     /** Copies a nested vector even if it has the layout, because DuckDB requires that the children of a null are null. */
     static void convertVector(FieldVector source, DictionaryProvider dictionaries, FieldVector target, Column column) {
+        if (column.type().name().equals("BIGNUM")
+                && source instanceof VariableWidthFieldVector texts
+                && !"BIGNUM".equals(source.getField().getMetadata().get(ArrowTypes.TYPE_KEY))) {
+            checkLeadingZeros(texts, column);
+        }
         if (!column.type().isNested()
                 && source.getClass() == target.getClass()
                 && ArrowTypes.hasLayout(source.getField(), column.type())) {
@@ -192,6 +198,17 @@ public final class ArrowRows {
             new VectorAppender(source, target, column.type(), dictionaries).appendRange(0, 0, source.getValueCount());
         } catch (InexactValueException e) {
             throw new InexactValueException(column, e.getValue());
+        }
+    }
+
+    /** A BIGNUM is stored as its text, but SQL would read a code such as 007 without its zeros. */
+    private static void checkLeadingZeros(VariableWidthFieldVector texts, Column column) {
+        for (int index = 0; index < texts.getValueCount(); index++) {
+            WorkMeter.recordWork(0);
+            String text = String.valueOf(texts.getObject(index));
+            if (text.startsWith("-0") || (text.startsWith("0") && text.length() > 1)) {
+                throw new InexactValueException(column, text);
+            }
         }
     }
 }

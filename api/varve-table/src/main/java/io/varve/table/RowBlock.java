@@ -148,18 +148,18 @@ public final class RowBlock {
         }
         ArrowArray array = requireNonNull(block.getColumns().get(stored.name()));
         ArrayValidator.checkColumn(array, stored.type());
-        ColumnType layout = ArrowTypes.holdsSqlText(array.field(), stored.type()) ? ColumnType.VARCHAR : stored.type();
-        try (FieldVector loaded = new Column(stored.name(), layout).toField().createVector(target.getAllocator());
-                FieldVector parsed = stored.toField().createVector(target.getAllocator())) {
-            loadRows(array, layout, loaded, firstRow, rowCount);
-            // The text 0.1 of a FLOAT is not the DOUBLE 0.1, so text is parsed before it is widened.
-            boolean needsTwoSteps =
-                    !layout.equals(stored.type()) && !stored.type().equals(column.type());
-            if (needsTwoSteps) {
-                ArrowRows.convertVector(loaded, ArrowRows.NO_DICTIONARIES, parsed, stored);
-                parsed.setValueCount(rowCount);
+        try (FieldVector loaded = stored.toField().createVector(target.getAllocator())) {
+            if (!ArrowTypes.holdsSqlText(array.field(), stored.type())) {
+                loadRows(array, stored.type(), loaded, firstRow, rowCount);
+            } else if (stored.type().equals(column.type())) {
+                ValueParser.parseStoredValues(array, column, target, firstRow, rowCount);
+                return;
+            } else {
+                // The text 0.1 of a FLOAT is not the DOUBLE 0.1, so text is parsed before it is widened.
+                ValueParser.parseStoredValues(array, stored, loaded, firstRow, rowCount);
+                loaded.setValueCount(rowCount);
             }
-            convertColumn(needsTwoSteps ? parsed : loaded, stored.type(), target, column);
+            convertColumn(loaded, stored.type(), target, column);
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.FieldVector;
@@ -162,12 +163,26 @@ public final class RowCodec {
         try {
             checkLayout(array.field());
             ArrayValidator.checkBuffers(array);
+            checkNullCounts(array);
             if (!array.field().getMetadata().containsKey(ArrowTypes.TYPE_KEY)) {
                 checkFiniteTimes(array);
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("column '" + array.field().getName() + "' has " + e.getMessage(), e);
         }
+    }
+
+    private static void checkNullCounts(ArrowArray array) {
+        array.children().forEach(RowCodec::checkNullCounts);
+        checkArgument(
+                array.nullCount() == 0
+                        || array.buffers().isEmpty()
+                        || IntStream.range(0, array.length())
+                                        .filter(array::isNull)
+                                        .count()
+                                == array.nullCount(),
+                "a validity bitmap that does not match its null count %s",
+                array.nullCount());
     }
 
     /** The bits of DuckDB's infinities are finite times to other programs, such as pandas.Timestamp.max. */

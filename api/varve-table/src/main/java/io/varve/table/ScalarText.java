@@ -55,7 +55,7 @@ final class ScalarText {
                 HexFormat.of().parseHex(matchText(UUID_TEXT, text).group().replace("-", ""));
             case TIME -> encodeSeconds(getSecondOfDay(matchText(TIME, text)), type);
             case DATE, TIMESTAMP -> parseDateTime(text, type);
-            case INTERVAL -> parseInterval(text);
+            case INTERVAL -> parseInterval(text, /* mayCarryHours= */ false);
             default -> {
                 checkArgument(UTF_8.newEncoder().canEncode(text) && TextFormats.isValidText(text, type));
                 yield text.getBytes(UTF_8);
@@ -159,13 +159,20 @@ final class ScalarText {
         return encodeSeconds(getSecondOfDay(parts).add(BigDecimal.valueOf(seconds)), type);
     }
 
-    private static byte[] parseInterval(String text) {
+    /** With {@code mayCarryHours}, hours beyond Arrow's 292 years become days, which SQL finds equal. */
+    static byte[] parseInterval(String text, boolean mayCarryHours) {
         Matcher parts = matchText(INTERVAL, text);
-        BigDecimal seconds = getClockSeconds(parts);
+        BigDecimal seconds = parts.group("sign") == null
+                ? getClockSeconds(parts)
+                : getClockSeconds(parts).negate();
+        long carriedDays =
+                mayCarryHours && seconds.movePointRight(9).toBigInteger().bitLength() >= Long.SIZE
+                        ? seconds.longValue() / 86_400
+                        : 0;
         return encodeInterval(
                 Math.toIntExact(12L * getNumber(parts, "years") + getNumber(parts, "months")),
-                getNumber(parts, "days"),
-                parts.group("sign") == null ? seconds : seconds.negate());
+                Math.toIntExact(getNumber(parts, "days") + carriedDays),
+                seconds.subtract(BigDecimal.valueOf(86_400 * carriedDays)));
     }
 
     private static BigDecimal getSecondOfDay(Matcher parts) {

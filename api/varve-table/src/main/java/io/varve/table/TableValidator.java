@@ -151,11 +151,7 @@ public final class TableValidator {
 
     private static void checkSqlText(ArrowArray array, Column column) {
         try {
-            for (int index = 0; index < array.length(); index++) {
-                if (!array.isNull(index)) {
-                    ValueParser.parseValue(array.getValueBuffer(index), column, null, 0);
-                }
-            }
+            ValueParser.parseStoredValues(array, column, null, 0, array.length());
         } catch (InexactValueException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }

@@ -45,27 +45,44 @@ final class ValueParser {
     private static final Pattern PLAIN_WORD = Pattern.compile("(?i)(?!null$)\\w([\\w ]*\\w)?");
 
     private final String text;
+    private final boolean isStoredText;
     private int position;
     private long attemptCount;
     private boolean isJsonText;
     private boolean hasQuotedWord;
     private boolean hasUnquotedNone;
 
-    private ValueParser(String text, boolean isJsonText) {
+    private ValueParser(String text, boolean isJsonText, boolean isStoredText) {
+        this.isStoredText = isStoredText;
         this.text = text;
         this.isJsonText = isJsonText;
     }
 
     /** Throws {@link InexactValueException} unless {@code bytes} are the text of a value of the type of {@code column}. */
     static void parseValue(ByteBuffer bytes, Column column, @Nullable FieldVector target, int index) {
+        parseText(bytes, column, target, index, /* isStoredText= */ false);
+    }
+
+    /** Parses the rows from {@code firstRow} on of a block's SQL text, which release 0.1.0 wrote, to the start of {@code target}. */
+    static void parseStoredValues(
+            ArrowArray array, Column column, @Nullable FieldVector target, int firstRow, int rowCount) {
+        for (int index = 0; index < rowCount; index++) {
+            if (!array.isNull(firstRow + index)) {
+                parseText(array.getValueBuffer(firstRow + index), column, target, index, /* isStoredText= */ true);
+            }
+        }
+    }
+
+    private static void parseText(
+            ByteBuffer bytes, Column column, @Nullable FieldVector target, int index, boolean isStoredText) {
         if (bytes.remaining() > MAX_SHARED_TEXT_BYTES) {
             WorkMeter.requireExclusiveStep();
         }
         TextFormats.applyToText(bytes, text -> {
-            boolean isJsonText = text.startsWith(ArrowRows.JSON_TEXT_PREFIX);
+            boolean isJsonText = !isStoredText && text.startsWith(ArrowRows.JSON_TEXT_PREFIX);
             long copyBytes = isJsonText ? 2L * text.length() : 0;
             WorkMeter.reserveBytes(copyBytes);
-            ValueParser parser = new ValueParser(text.substring(isJsonText ? 1 : 0), isJsonText);
+            ValueParser parser = new ValueParser(text.substring(isJsonText ? 1 : 0), isJsonText, isStoredText);
             try {
                 return parser.readWholeText(column.type(), target, index);
             } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
@@ -104,10 +121,15 @@ final class ValueParser {
             default -> {
                 boolean isQuoted = text.startsWith("'", position) || text.startsWith("\"", position);
                 String scalar = readScalar(delimiters, type.getKind() == Kind.JSON);
-                if (type.getKind() == Kind.VARCHAR) {
+                if (type.getKind() == Kind.VARCHAR && !isStoredText) {
                     checkQuoting(scalar, isQuoted);
                 }
-                writeScalar(target, index, ScalarText.parseValue(scalar, type));
+                writeScalar(
+                        target,
+                        index,
+                        isStoredText && type.getKind() == Kind.INTERVAL
+                                ? ScalarText.parseInterval(scalar, /* mayCarryHours= */ true)
+                                : ScalarText.parseValue(scalar, type));
             }
         }
     }
@@ -145,7 +167,8 @@ final class ValueParser {
                 boolean isJson = text.startsWith("\"", position);
                 checkArgument(
                         isJson
-                                ? new ValueParser(readScalar(":", false), false).readWholeText(keyType, keys, index)
+                                ? new ValueParser(readScalar(":", false), false, isStoredText)
+                                        .readWholeText(keyType, keys, index)
                                 : readNullable(keyType, "=", keys, index));
                 String keyText = SPACE.trimFrom(text.substring(start, position));
                 checkArgument(keyTexts.add(keyText));
@@ -187,7 +210,7 @@ final class ValueParser {
 
     /** Reads an object whose key names the member. Any other value goes to the string member, or the first that holds it. */
     private void readUnion(ColumnType type, String delimiters, @Nullable FieldVector target, int index) {
-        if (tryRead(vector -> readFields(type, vector, index), delimiters, target)) {
+        if (!isStoredText && tryRead(vector -> readFields(type, vector, index), delimiters, target)) {
             return;
         }
         int stringIndex =

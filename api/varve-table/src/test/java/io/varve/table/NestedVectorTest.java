@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -97,6 +99,41 @@ class NestedVectorTest {
             assertThat(rows.getVector(0).getChildrenFromFields().get(0).getFieldBuffers())
                     .hasSize(2);
             assertThat(allocator.getEmpty().writerIndex()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        UNION(n INTEGER, s VARCHAR) | {"n": 5}       | {'s': '{"n": 5}'}
+        INTERVAL                    | -3000001:00:00 | -125000 days -01:00:00
+        """)
+    void readsSqlTextOfFirstRelease(String type, String storedText, String expectedText) {
+        Column column = new Column("x", new ColumnType(type));
+        try (VectorSchemaRoot stored = parseRow("VARCHAR", storedText);
+                VectorSchemaRoot expected = parseRow(type, expectedText);
+                FieldVector actual = column.toField().createVector(allocator)) {
+            byte[] content = encodeBlock(stored, "VARCHAR").content;
+            RowBlock.readColumn(
+                    StoredSchema.ofNewTable(TableSchema.of(column)),
+                    ArrowBlock.parseContent(content, content.length),
+                    column,
+                    actual,
+                    0,
+                    1);
+            actual.setValueCount(1);
+            assertThat(actual.getObject(0)).isEqualTo(expected.getVector(0).getObject(0));
+        }
+    }
+
+    @Test
+    void refusesNullCountThatContradictsBitmap() {
+        Column column = new Column("x", ColumnType.BIGINT);
+        try (VectorSchemaRoot rows = parseRow("BIGINT", "7")) {
+            rows.setRowCount(3);
+            byte[] content = EncodedBlock.encodeRows(BlockSchema.ofColumns(List.of(column)), rows).content;
+            content[Bytes.indexOf(content, new byte[] {3, 0, 0, 0, 0, 0, 0, 0, 2}) + Long.BYTES] = 3;
+            assertThatThrownBy(() -> RowCodec.encodeRows(ByteString.EMPTY, ByteString.copyFrom(content)))
+                    .hasMessageContaining("does not match its null count 3");
         }
     }
 

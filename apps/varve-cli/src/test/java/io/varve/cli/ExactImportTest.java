@@ -328,6 +328,34 @@ class ExactImportTest extends TableCommandTestBase {
         }
     }
 
+    @Test
+    void readsDictionaryDeltasOfArrowFile() throws IOException {
+        importBytes("a.arrow", readResource("dictionary_delta.arrow")).assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo("[['a'],['b']]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5000})
+    void infersNoDoubleThatRoundsAnInteger(int rowCount) throws IOException {
+        importText("t", "a.csv", "x\n" + "1.5\n".repeat(rowCount) + "1234567890123456800")
+                .assertExitCode(0);
+        assertThat(listTypes("t")).containsExactly("DECIMAL(38,1)");
+    }
+
+    @Test
+    void readsNanosecondsWithOffset() throws IOException {
+        String text = "x\n08.01.2027 12:00:00.123456789 +0100";
+        String format = "--date-format=%d.%m.%Y %T.%n %z";
+        assertRefused(importText("t", "a.csv", text, format, "--type=x=TIMESTAMPTZ"), "line 2: column 'x'");
+        importText("t", "a.csv", text, format, "--type=x=TIMESTAMPTZ_NS").assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo("[['2027-01-08 11:00:00.123456789+00']]");
+    }
+
+    @Test
+    void returnsNestedNegativeZero() {
+        assertThat(queryRows("SELECT ['-0.0'::DOUBLE]")).isEqualTo("[[[-0.0]]]");
+    }
+
     private static byte[] readResource(String name) throws IOException {
         return Resources.toByteArray(Resources.getResource("typed-files/" + name));
     }

@@ -14,6 +14,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunningWriteTest extends TransactionTestBase {
     @Test
@@ -62,6 +63,19 @@ class RunningWriteTest extends TransactionTestBase {
                     renameColumn();
                 }))
                 .hasMessageContaining("may have been replaced or restored");
+    }
+
+    @Test
+    @ExpectedToFail("A client that remembers the schema cannot tell whether the rename came before the call")
+    void smallAppendInTransitFollowsRename() {
+        try (BufferAllocator allocator = new RootAllocator();
+                VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator)) {
+            rows.setRowCount(1);
+            Table table = new Table(observedDatabase, "t");
+            long version = table.append(rows, WriteOptions.DEFAULT).version();
+            beforeCommits.add(this::renameColumn);
+            assertThat(table.append(rows, WriteOptions.DEFAULT).version()).isEqualTo(version + 2);
+        }
     }
 
     private void renameColumn() {

@@ -83,8 +83,24 @@ final class ArrowReaders {
     }
 
     private static final class FileReader extends ArrowFileReader {
+        private int loadedDeltaCount;
+
         FileReader(SeekableByteChannel channel, BufferAllocator allocator) {
             super(channel, allocator);
+        }
+
+        /** Arrow's reader loads one batch for each dictionary, and omits the deltas. */
+        @Override
+        public boolean loadNextBatch() throws IOException {
+            for (; loadedDeltaCount < getDictionaryBlocks().size() - dictionaries.size(); loadedDeltaCount++) {
+                ArrowDictionaryBatch delta = readDictionary();
+                if (!delta.isDelta()) {
+                    delta.close();
+                    throw new IOException("the file replaces a dictionary; expected only deltas");
+                }
+                loadDictionary(delta);
+            }
+            return super.loadNextBatch();
         }
 
         @Override

@@ -40,7 +40,7 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
             return "%s OR contains(%s, '%s')".formatted(hasExponent, text, separator);
         }
         if (type.equals(ColumnType.DOUBLE)) {
-            return hasExponent + " AND " + TextParser.formatMatch(text, CODE);
+            return hasExponent + " AND " + TextParser.formatMatch(text, CODE) + " OR " + formatIsRoundedInteger(text);
         }
         if (type.equals(ColumnType.DATE)) {
             return "contains(%s, ':')".formatted(text);
@@ -54,8 +54,11 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
     static String formatValueProfile(SourceColumn column, @Nullable String dateFormat) {
         TextParser parser = new TextParser(column, dateFormat);
         String number = column.formatNumberText();
-        String exceedsDouble =
-                "if(%s IS NULL, %s, 0)".formatted(parser.formatConversion(ColumnType.DOUBLE), ValueKind.EXCEEDS_DOUBLE);
+        String exceedsDouble = "if(%s IS NULL OR %s, %s, 0)"
+                .formatted(
+                        parser.formatConversion(ColumnType.DOUBLE),
+                        formatIsRoundedInteger(number),
+                        ValueKind.EXCEEDS_DOUBLE);
         StringBuilder kind = new StringBuilder("CASE WHEN %1$s IS NULL THEN 0 WHEN %1$s = '' THEN %2$s"
                 .formatted(column.formatText(), ValueKind.BLANK));
         kind.append(" WHEN %s THEN if(contains(%s, '.') OR TRY_CAST(%s AS BIGINT) IS NULL, %s, %s) | %s"
@@ -88,6 +91,12 @@ record ColumnProfile(int kinds, int maxIntegerDigits, int minScale, int maxScale
         addCase.accept(TIME, ValueKind.TIME);
         addCase.accept(ColumnType.BOOLEAN, ValueKind.BOOLEAN);
         return "%s ELSE %s END AS kind, trim(%s, ' -') AS digits".formatted(kind, ValueKind.TEXT, number);
+    }
+
+    /** A long integer that ends in zeros can print like a double, and still differ from it. */
+    private static String formatIsRoundedInteger(String text) {
+        return "CASE WHEN strlen(%1$s) > 15 AND %2$s THEN TRY_CAST(TRY_CAST(%1$s AS DOUBLE) AS HUGEINT) <> TRY_CAST(%1$s AS HUGEINT) END"
+                .formatted(text, TextParser.formatMatch(text, "-?\\d+"));
     }
 
     static ColumnProfile fromAggregates(SourceColumn column, ResultSet row) throws SQLException {

@@ -108,10 +108,17 @@ record TextParser(SourceColumn column, @Nullable String dateFormat) {
             return iso;
         }
         String parsed = "varve_parsed";
+        // DuckDB's functions and comparisons do not accept that type.
+        boolean hasZonedNanoseconds = hasOffset && dateFormat.contains("%n");
         // strptime reads words such as 'epoch' as the year 1900, and lets %Y match fewer than four digits.
         String isExact =
-                "TRY(%s = %s) AND regexp_matches(%s, '\\d') AND (year(%2$s) >= 1000 OR contains(%3$s, lpad(year(%2$s)::VARCHAR, 4, '0')))"
-                        .formatted(formatCast(parsed, type), parsed, text);
+                "%s AND regexp_matches(%s, '\\d') AND (year(%3$s) >= 1000 OR contains(%2$s, lpad(year(%3$s)::VARCHAR, 4, '0')))"
+                        .formatted(
+                                hasZonedNanoseconds
+                                        ? formatCast(parsed, type) + "::VARCHAR = " + parsed + "::VARCHAR"
+                                        : "TRY(" + formatCast(parsed, type) + " = " + parsed + ")",
+                                text,
+                                hasZonedNanoseconds ? parsed + "::TIMESTAMPTZ" : parsed);
         if (UNSEPARATED_FORMAT.matcher(dateFormat).matches()) {
             // Without separators, a short field takes digits of the next: 271225 would be 2712-02-05.
             isExact += " AND strftime(%s, %s) = trim(%s)".formatted(parsed, SqlText.quoteString(dateFormat), text);

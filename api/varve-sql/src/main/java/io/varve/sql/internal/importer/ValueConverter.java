@@ -160,10 +160,15 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
     /** Returns an expression that is null unless the conversion is exact. */
     private String formatScalar(SourceColumn source, ColumnType target) {
         ColumnType type = source.type();
+        if (type != null
+                && ((isNumber(type) && target.getKind() == Kind.UUID) || (isDateTime(type) && isNumber(target)))) {
+            // Only their texts can coincide, as for 32 digits or an infinity.
+            return "NULL::" + target;
+        }
         boolean isText = type == null || type.getArrowType() instanceof ArrowType.Utf8;
         TextParser parser = new TextParser(source, isText ? dateFormat : null);
         String parsed = parser.formatConversion(target);
-        if (parser.readsIsoDates() && (target.getKind() == Kind.DATE || target.getKind() == Kind.TIMESTAMP)) {
+        if (parser.readsIsoDates() && isDateTime(target)) {
             // An export also has infinities and years that ISO 8601 does not cover.
             return "coalesce(%1$s, CASE WHEN TRY(%2$s::%3$s::VARCHAR) = %2$s THEN TRY_CAST(%2$s AS %3$s) END)"
                     .formatted(parsed, source.formatText(), target);
@@ -177,7 +182,8 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
         // The shortest text of a float is not its value: 123456792 prints as 123456790.
         String value = source.value();
         if (type.getKind() == Kind.DECIMAL) {
-            return parsed;
+            return "CASE WHEN %1$s <> trunc(%1$s) OR TRY_CAST(%2$s AS HUGEINT) = %1$s::HUGEINT THEN %2$s END"
+                    .formatted(value, parsed);
         }
         if (target.getKind() == Kind.DECIMAL) {
             // A float has as many decimals as it has bits after the point.
@@ -190,5 +196,9 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
 
     static boolean isNumber(ColumnType type) {
         return EnumSet.of(Kind.INTEGER, Kind.DECIMAL, Kind.FLOATING_POINT).contains(type.getKind());
+    }
+
+    private static boolean isDateTime(ColumnType type) {
+        return type.getKind() == Kind.DATE || type.getKind() == Kind.TIMESTAMP;
     }
 }

@@ -1,8 +1,8 @@
 package io.varve.sql.internal.query;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.AbstractIterator;
@@ -102,10 +102,22 @@ public final class QueryRunner {
 
     /** A value that lists and maps cannot hold, as with a repeated key or DuckDB's extensions of JSON, stays text. */
     private static @Nullable Object parseJson(String text) {
-        try {
-            return JSON.readValue(text, Object.class);
-        } catch (JsonProcessingException e) {
+        try (JsonParser parser = new SignedZeroParser(JSON.createParser(text))) {
+            return JSON.readValue(parser, Object.class);
+        } catch (IOException e) {
             return text;
+        }
+    }
+
+    /** Makes Jackson return a negative zero as a double, like a NaN, because a decimal has none. */
+    private static final class SignedZeroParser extends JsonParserDelegate {
+        SignedZeroParser(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public boolean isNaN() throws IOException {
+            return super.isNaN() || getText().equals("-0.0");
         }
     }
 }
