@@ -356,6 +356,12 @@ class ExactImportTest extends TableCommandTestBase {
         assertThat(queryRows("SELECT ['-0.0'::DOUBLE]")).isEqualTo("[[[-0.0]]]");
     }
 
+    @Test
+    void keepsExactValueOfFloatThatDecimalHolds() {
+        importValue("1234567.125::DOUBLE::FLOAT", "DECIMAL(10,3)").assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo("[[1234567.125]]");
+    }
+
     private static byte[] readResource(String name) throws IOException {
         return Resources.toByteArray(Resources.getResource("typed-files/" + name));
     }

@@ -3,8 +3,10 @@ package io.varve.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
+import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.arrow.memory.BufferAllocator;
@@ -75,6 +77,24 @@ class RunningWriteTest extends TransactionTestBase {
             long version = table.append(rows, WriteOptions.DEFAULT).version();
             beforeCommits.add(this::renameColumn);
             assertThat(table.append(rows, WriteOptions.DEFAULT).version()).isEqualTo(version + 2);
+        }
+    }
+
+    /** Release 0.1.0 stored no arguments with a key, so only the leader can compare the blocks. */
+    @Test
+    void repeatsCommitWithoutArgumentsInPlainFrames() {
+        appendRows(database, listRows(0, 5000, 0));
+        Snapshot snapshot = database.getSnapshot();
+        BlockInfo block = snapshot.listBlocks("t").toList().get(0);
+        database.newJob("job", null)
+                .getDatabase()
+                .newCommit()
+                .expectTableMetadata("t", snapshot.getTable("t").getMetadata())
+                .addBlock("t", snapshot.readBlock("t", block.getId()), block.getMetadata())
+                .commit();
+        try (TableTransaction transaction = TableTransaction.begin(database, "job")) {
+            writeRows(transaction.newAppend("t", SCHEMA), listRows(0, 5000, 0));
+            assertThat(transaction.commit(WriteOptions.DEFAULT).replayed()).isTrue();
         }
     }
 

@@ -1,0 +1,14 @@
+# Python changed index levels, times and series
+
+**Found by** an independent test of the clients. An id of 19 digits in a `MultiIndex` was rounded, a `timedelta64` of one month added a day, two
+series with different indexes were paired by position, and `DateOffset(hours=1.5)` became one hour.
+
+**Cause.** `get_level_values` returns floats if a value is missing. NumPy's `tolist` returns an integer for any time that Python cannot hold, and only
+some units were listed. Nothing looked at the indexes of a dictionary's series, or at an offset's numbers.
+
+**Fix.** A level is read from its codes. A time parameter is refused if its conversion gives an integer, which also covers distant years and record
+arrays. The series of a dictionary must share one index, which follows the rules of a frame's. An offset must have whole numbers.
+
+**Test.** `test_boundary_values.py`, and two cases in `test_conversions.py`.
+
+**Cost.** A named index of a dictionary's series now becomes a column.
