@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@link RejectedException} means that a call had no effect. If the client cannot prove that, after a timeout, an
  * interrupt or {@link #close} too, it throws {@link UncertainOutcomeException}.
  *
- * <p>A method whose name ends in {@code Async} never blocks, and its future fails with the exception that the blocking
+ * <p>In this package, a method whose name ends in {@code Async} never blocks, and its future fails with the exception that the blocking
  * form throws. Futures complete on the callback executor, so a callback may block or call the client. Cancelling the
  * future of a mutation stops the re-sends and completes it with the outcome known at that time.
  */
