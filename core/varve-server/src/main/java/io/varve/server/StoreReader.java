@@ -74,12 +74,16 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                 identity.format(),
                 environment);
         ShardContext context = new ShardContext(
-                store, new IndexCache(options.indexCacheBytes(), environment), options.engineOptions(), "", "");
+                store,
+                new IndexCache(options.indexCacheBytes(), environment),
+                options.engineOptions(),
+                "",
+                "",
+                new MemoryPool(options.getMemoryPoolBytes()));
         shards = IntStream.range(0, identity.shardCount())
                 .mapToObj(shard -> new Shard(context, shard, NO_LISTENER))
                 .toList();
-        blockReader = new BlockReader(
-                new BlockStore(store), options.blockCacheBytes(), new MemoryPool(options.getMemoryPoolBytes()));
+        blockReader = new BlockReader(new BlockStore(store), options.blockCacheBytes(), context.memoryPool());
     }
 
     /** Opens a reader, or throws {@link IllegalArgumentException} if no node has initialized {@code store}. */

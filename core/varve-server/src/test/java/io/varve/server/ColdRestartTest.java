@@ -7,12 +7,17 @@ import io.varve.testkit.ProcessEnvironment.TaskKind;
 import io.varve.testkit.VirtualCpu;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Failovers in a cluster that has little spare CPU, and whose new processes start ten times slower. In virtual time. */
 @Tag("slow")
+@ParameterizedClass
+@MethodSource("listSeeds")
 class ColdRestartTest {
     private static final int NODE_COUNT = 3;
     private static final int SHARD_COUNT = 24;
@@ -24,11 +29,20 @@ class ColdRestartTest {
     /** The CPU time in which the extra cost of a new process falls by a factor of e. */
     private static final double COMPILATION_NANOS = 3e9;
 
-    private final VirtualCluster cluster =
-            VirtualCluster.startBalanced(Long.getLong("varve.seed", 1), NODE_COUNT, SHARD_COUNT);
-    private final VirtualLoad load = new VirtualLoad(cluster);
+    private final VirtualCluster cluster;
+    private final VirtualLoad load;
     private double taskNanos = 10_000;
     private double tasksPerNodeSecond;
+
+    ColdRestartTest(int seed) {
+        cluster = VirtualCluster.startBalanced(seed, NODE_COUNT, SHARD_COUNT);
+        load = new VirtualLoad(cluster);
+    }
+
+    static IntStream listSeeds() {
+        int firstSeed = Integer.getInteger("varve.seed", 1);
+        return IntStream.rangeClosed(firstSeed, Integer.getInteger("varve.seeds", firstSeed));
+    }
 
     @BeforeEach
     void measureTaskRate() {

@@ -12,28 +12,42 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The client library against one shard whose event loop runs 1,000 tasks a second, in virtual time. */
+@ParameterizedClass
+@MethodSource("listSeeds")
 class OverloadTest {
     /** Log writes use the rest of the event loop's time. With their usual pacing and copies, the capacity would be 740. */
     private static final int CAPACITY = 970;
 
     /** {@code error} is null for an acknowledged commit. */
-    private record Result(long latencyMillis, Throwable error) {}
+    record Result(long latencyMillis, Throwable error) {}
 
-    private final VirtualCluster cluster = VirtualCluster.startBalanced(Long.getLong("varve.seed", 1), 1, 1);
-    private final VarveClient client = newClientBuilder().build();
-    private final String databaseName = cluster.createDatabaseOn(0);
-    private Database database = client.getDatabase(databaseName);
+    private final VirtualCluster cluster;
+    private final VarveClient client;
+    private final String databaseName;
+    private Database database;
     private final List<CompletableFuture<Result>> allCommits = new ArrayList<>();
     private int acknowledgedCount;
     private int keyCount;
     private byte[] block = new byte[0];
 
-    OverloadTest() {
+    OverloadTest(int seed) {
+        cluster = VirtualCluster.startBalanced(seed, 1, 1);
+        client = newClientBuilder().build();
+        databaseName = cluster.createDatabaseOn(0);
+        database = client.getDatabase(databaseName);
         cluster.getProcess(0).taskNanos = 1_000_000;
+    }
+
+    static IntStream listSeeds() {
+        int firstSeed = Integer.getInteger("varve.seed", 1);
+        return IntStream.rangeClosed(firstSeed, Integer.getInteger("varve.seeds", firstSeed));
     }
 
     @AfterEach
@@ -156,6 +170,11 @@ class OverloadTest {
 
     @Test
     void boundsLatencyOnSaturatedStoreLink() {
+        assertThat(awaitResults(saturateStoreLink())).allMatch(result -> result.error() == null);
+    }
+
+    /** Returns the commits that start 4 s after the overload. {@link ManySeedsTest} checks their latency. */
+    List<CompletableFuture<Result>> saturateStoreLink() {
         // The link carries about 60 blocks a second.
         cluster.getProcess(0).linkNanosPerByte = 500;
         block = new byte[32 << 10];
@@ -167,7 +186,8 @@ class OverloadTest {
 
         assertThat(acknowledgedCount - initialAcknowledgedCount).isGreaterThan(8 * 45);
         offerCommits(10, 4, false);
-        assertRecovered(offerCommits(10, 1, false));
+        List<CompletableFuture<Result>> earlyCommits = offerCommits(10, 1, false);
+        awaitResults(earlyCommits);
         // While the backlog drains, a commit needs an upload and a log write, about 125 ms, and may wait for a pack.
         List<Result> results = awaitResults(offerCommits(10, 8, false));
         assertThat(results)
@@ -179,6 +199,7 @@ class OverloadTest {
         awaitResults(allCommits);
         cluster.runSeconds(35);
         assertRecovered(offerCommits(10, 1, false));
+        return earlyCommits;
     }
 
     @Test
@@ -224,7 +245,7 @@ class OverloadTest {
                 .timeout(Duration.ofSeconds(30));
     }
 
-    private void assertRecovered(List<CompletableFuture<Result>> commits) {
+    void assertRecovered(List<CompletableFuture<Result>> commits) {
         assertThat(awaitResults(commits))
                 .allMatch(result -> result.error() == null)
                 .filteredOn(result -> result.latencyMillis() >= 200)

@@ -1,7 +1,9 @@
 package io.varve.server;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.simulator.Operation;
@@ -14,6 +16,7 @@ import java.util.Set;
 
 /** Watches the store for what nodes do to each other's streams. */
 final class StreamObserver {
+    private record SlotRead(SimulatedProcess reader, StreamLayout.SlotId slot) {}
 
     /** The processes in whose stream another process has written, which can only be a seal. */
     final Set<SimulatedProcess> sealedProcesses = new LinkedHashSet<>();
@@ -21,10 +24,21 @@ final class StreamObserver {
     private final Map<Long, SimulatedProcess> writersByStream = new HashMap<>();
     private final Table<SimulatedProcess, StreamLayout.SlotId, Long> readBytes = HashBasedTable.create();
     private final Map<StreamLayout.SlotId, Long> segmentBytes = new HashMap<>();
+    private final Multiset<SlotRead> slotReads = HashMultiset.create();
 
     /** The nodes of {@code cluster} must not have started. */
     StreamObserver(VirtualCluster cluster) {
         cluster.testbed.store().getFaults().addObserver(this::recordRequest);
+    }
+
+    /** Returns how often a node has requested a slot of {@code writer}, on average over the slots that it has requested. */
+    double computeReadsPerSlot(SimulatedProcess writer) {
+        return slotReads.entrySet().stream()
+                .filter(entry -> writer.equals(
+                        writersByStream.get(entry.getElement().slot().streamId())))
+                .mapToInt(Multiset.Entry::getCount)
+                .average()
+                .orElseThrow();
     }
 
     void observeReads(VirtualProcess reader) {
@@ -61,6 +75,8 @@ final class StreamObserver {
             SimulatedProcess writer = writersByStream.get(slot.streamId());
             if (!request.sender().equals(writer) && request.operation() == Operation.PUT) {
                 sealedProcesses.add(writer);
+            } else if (!request.sender().equals(writer) && request.operation() == Operation.GET) {
+                slotReads.add(new SlotRead(request.sender(), slot));
             }
         });
     }

@@ -153,8 +153,14 @@ public final class Packer {
     }
 
     private CompletableFuture<Void> rebuildPack(String name, List<LogSection> sections) {
-        return readPackBody(store, inheritedRoot, sections, readCount)
-                .thenCompose(body -> writePack(name, encodePack(name, List.of(body))));
+        long bodyBytes = sections.stream()
+                .flatMap(section -> section.getBlockSizesList().stream())
+                .mapToLong(Integer::longValue)
+                .sum();
+        return index.runRewriteStep(
+                bodyBytes,
+                () -> readPackBody(store, inheritedRoot, sections, readCount)
+                        .thenCompose(body -> writePack(name, encodePack(name, List.of(body)))));
     }
 
     /** Reads the blocks of a pack from the segments of its {@code sections}, which follow the checkpoint of {@code root}. */

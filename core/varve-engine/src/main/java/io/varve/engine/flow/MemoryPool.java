@@ -30,7 +30,7 @@ public final class MemoryPool {
         REPLICAS,
         /** The index pages that decisions and queries keep while they load further ones. */
         INDEX_READS,
-        /** The running steps of merges, purges and repacking. */
+        /** The running steps of merges, purges, repacking and the rebuilding of packs. */
         MAINTENANCE
     }
 

@@ -73,8 +73,8 @@ public final class Index {
         return new IndexRead<>(this, reader, (IndexRead<?>) previousView).start();
     }
 
-    /** Runs {@code step}, which reads pages of {@code inputBytes} and may rewrite them, when the node has memory for it. */
-    <T> CompletableFuture<T> runRewriteStep(long inputBytes, Supplier<CompletableFuture<T>> step) {
+    /** Runs {@code step}, which reads {@code inputBytes} and may rewrite them, when the node has memory for it. */
+    public <T> CompletableFuture<T> runRewriteStep(long inputBytes, Supplier<CompletableFuture<T>> step) {
         return memoryPool
                 .getQueue(MemoryPool.Stage.MAINTENANCE)
                 .runStep(REWRITE_COPY_COUNT * inputBytes, store.getEventLoop(), step);

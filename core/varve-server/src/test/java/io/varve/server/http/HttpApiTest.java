@@ -108,6 +108,15 @@ class HttpApiTest {
     }
 
     @Test
+    void expectedMetadataThatNoTableCanHaveIsInvalid() throws Exception {
+        String commit =
+                "{\"database\": \"a\", \"idempotency_key\": \"k\", \"changes\": [{\"table\": \"t\", \"expected_metadata\": \"%s\"}]}";
+        assertThat(postJson("commit", commit.formatted("A".repeat(400_000)), 400)
+                        .toString())
+                .contains("expected_metadata");
+    }
+
+    @Test
     void oversizedBodiesAreRefusedAndReleaseTheirMemory() throws Exception {
         assertThat(postJson("commit", "{\"changes\": " + "[".repeat(100_000), 400)
                         .toString())

@@ -1,0 +1,47 @@
+package io.varve.server;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Limits of the fault tests that some seeds miss (journal/bug-loosened-latency-tests.md). Each test ends at the first. */
+@Tag("slow")
+class ManySeedsTest {
+    private static final int SEED_COUNT = 24;
+
+    @Test
+    @ExpectedToFail(
+            value = "Commits need two store writes for 30 s after a saturation",
+            withExceptions = AssertionError.class)
+    void boundsLatencyOnSaturatedStoreLink() {
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            OverloadTest test = new OverloadTest(seed);
+            test.assertRecovered(test.saturateStoreLink());
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "The slowest commit can exceed its limit by a fifth", withExceptions = AssertionError.class)
+    void boundsLatencyOfColdRestarts() {
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            ColdRestartTest restart = new ColdRestartTest(seed);
+            restart.measureTaskRate();
+            restart.restartedNodeTakesShardsOnlyAsFastAsItCanServeThem();
+            ColdRestartTest failovers = new ColdRestartTest(seed);
+            failovers.measureTaskRate();
+            failovers.clusterRecoversFromFailoversThatOverloadTheSurvivors();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Shards do not share their reads of a segment's blocks",
+            withExceptions = AssertionError.class)
+    void crashCostsTwoRequestsForEachSlot() {
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            StabilityTest test = new StabilityTest(seed);
+            test.measureCalmCluster();
+            test.assertCrashCostsTwoRequestsForEachSlot();
+        }
+    }
+}
