@@ -1,23 +1,23 @@
-# `resolve` said that a change of a prefix policy had no effect
+# `resolve` denied a prefix policy that some shards had
 
 Found by an independent test of the operator's tools.
 
 ## Symptom
 
-The error named one request. Its resolve said cancelled, while other shards applied the policy and expired versions.
+After a store outage and a kill, the id of the uncertain change was resolved as cancelled, and 7 of 12 databases lost their history to it.
 
 ## Cause
 
-The change is one request for each shard. If none was confirmed, the exception had one shard's identity.
+The change is one request for each shard. If none was confirmed, the error named one of them.
 
 ## Fix
 
-The first shard is changed before the others, and the exception always names its request. If that is cancelled, no other was sent.
+The first shard's request goes alone, and the others follow its success. So its id is cancelled only if nothing was changed.
 
-## Tests
+## Test
 
-`ClusterPoliciesTest`.
+`PrefixPolicyOutcomeTest`, which failed without the fix.
 
 ## Cost
 
-One more write latency. No shard changes while the first is unavailable.
+One more round trip.

@@ -9,7 +9,6 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.SetPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -77,33 +76,28 @@ public final class ClusterPolicies {
 
     private void changeAllShards(SetPolicy change) {
         List<Database> shards = selectShardHandles();
+        // The first shard goes alone, so that its request id tells whether the call had any effect (P3).
+        RequestId appliedId =
+                RequestId.parse(startChange(shards.get(0), change).awaitResult().requestId());
         List<Call<CommitResult>> calls =
-                shards.stream().map(shard -> startChange(shard, change)).toList();
+                shards.stream().skip(1).map(shard -> startChange(shard, change)).toList();
         List<VarveException> errors = new ArrayList<>();
-        Map<String, RequestId> appliedIds = new HashMap<>();
-        for (int shard = 0; shard < shards.size(); shard++) {
+        for (Call<CommitResult> call : calls) {
             try {
-                appliedIds.put(
-                        shards.get(shard).getName(),
-                        RequestId.parse(calls.get(shard).awaitResult().requestId()));
+                call.awaitResult();
             } catch (VarveException e) {
-                errors.add(e instanceof UncertainOutcomeException ? 0 : errors.size(), e);
+                errors.add(e);
             }
         }
         if (errors.isEmpty()) {
             return;
         }
         VarveException error = errors.get(0);
-        if (appliedIds.isEmpty()) {
-            throw error;
-        }
-        // A plain error would claim that no shard changed (P3).
-        Map.Entry<String, RequestId> applied = appliedIds.entrySet().iterator().next();
         String message = "Only %d of %d shards confirmed the policy change, so repeat it. %s"
-                .formatted(appliedIds.size(), shards.size(), error.getMessage());
+                .formatted(shards.size() - errors.size(), shards.size(), error.getMessage());
         throw Exceptions.forMutation(
-                applied.getKey(),
-                () -> RequestIdentity.ofRequestId(applied.getValue()),
+                shards.get(0).getName(),
+                () -> RequestIdentity.ofRequestId(appliedId),
                 OutcomeClassifier.reportUncertain(
                                 Failures.newFailure(error.getCode(), message).build())
                         .getFailure());

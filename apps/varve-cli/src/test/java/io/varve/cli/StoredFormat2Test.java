@@ -19,8 +19,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens the store and the backups that release 0.2.0 wrote for stores/create-store-and-backups. */
+/** Opens the store and the backups that releases 0.2.0 and 0.3.0 wrote for stores/create-store-and-backups. */
+@ParameterizedClass
+@ValueSource(strings = {"format-2.zip", "format-2-overflow.zip"})
 class StoredFormat2Test {
     private static final Path TYPES_FILE = Path.of("src/test/resources/typed-files/text_types.csv");
     private static final long FIRST_IMPORT_SUM =
@@ -30,9 +35,12 @@ class StoredFormat2Test {
     @TempDir
     private Path directory;
 
+    @Parameter
+    private String archiveName;
+
     @BeforeEach
     void unpackArchive() throws IOException {
-        StoredFormatTest.extractStore("format-2.zip", directory.resolve("archive"));
+        StoredFormatTest.extractStore(archiveName, directory.resolve("archive"));
     }
 
     @Test

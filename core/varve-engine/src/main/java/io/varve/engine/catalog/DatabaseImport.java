@@ -160,7 +160,10 @@ public final class DatabaseImport {
         long lastVersion = Math.max(dropped.getVersion(), backupVersion);
         if (lastVersion > backupVersion) {
             // The versions in between are lost, and only tagged ones can precede an expired one.
-            database.setExpiryHorizon(lastVersion + 1);
+            database.setExpiryHorizon(lastVersion + 1)
+                    .addLostVersionsBuilder()
+                    .setFirstVersion(backupVersion + 1)
+                    .setLastVersion(lastVersion);
             Versions.putManifest(
                     decision.getBatch(),
                     name,

@@ -8,6 +8,7 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Keys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Tells a database from its namesake in a copy of the store, which has the same cluster id and its own later versions. */
 public final class DatabaseLineage {
@@ -54,5 +55,17 @@ public final class DatabaseLineage {
         return current.getVersion() == earlier.getVersion()
                 ? current.getCommitTimeMs() == earlier.getCommitTimeMs()
                 : current.getVersion() > earlier.getVersion();
+    }
+
+    /** Returns the log position of the restore from a backup that lacks {@code version} of {@code name}, if there is one. */
+    public static OptionalLong findLossPosition(IndexView view, String name, long version) {
+        DatabaseEntry database = Databases.findEntry(view, name);
+        return database != null
+                        && !database.getDropped()
+                        && database.getLostVersionsList().stream()
+                                .anyMatch(range ->
+                                        range.getFirstVersion() <= version && version <= range.getLastVersion())
+                ? OptionalLong.of(database.getImportPosition())
+                : OptionalLong.empty();
     }
 }

@@ -23,8 +23,9 @@ import java.util.function.Function;
  *
  * @param startMillis the leader's time of day at the previous pass
  * @param endMillis its time of day at this pass. The two only select the databases that are due
+ * @param isFirst whether the leader has made no pass yet, so that the shard may have missed some
  */
-public record RetentionPass(long startMillis, long endMillis) {
+public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
     private static final int DATABASES_PER_STEP = 128;
 
     /** An expiry causes a scan of its database and an erasure, so it is rare compared with the retention. */
@@ -49,7 +50,7 @@ public record RetentionPass(long startMillis, long endMillis) {
             PolicyEntry policy = Policies.resolvePolicy(view, name);
             if (!database.getDropped()
                     && Retention.getHorizon(database) < database.getVersion()
-                    && isDue(name, policy)) {
+                    && isDue(view, name, database, policy)) {
                 Request expiry = Request.newBuilder()
                         .setDatabase(name)
                         .setClientTimeMs(decision.getWallTime().nodeMillis())
@@ -77,7 +78,7 @@ public record RetentionPass(long startMillis, long endMillis) {
     }
 
     /** A database is due once in each period, at a phase that depends on its name, and after a change of its retention. */
-    private boolean isDue(String name, PolicyEntry policy) {
+    private boolean isDue(IndexView view, String name, DatabaseEntry database, PolicyEntry policy) {
         if (!policy.hasRetentionMs() || policy.getRetentionMs() > endMillis) {
             return false;
         }
@@ -85,6 +86,10 @@ public record RetentionPass(long startMillis, long endMillis) {
                 (int) Longs.constrainToRange(policy.getRetentionMs() / EXPIRIES_PER_RETENTION, 1, MAX_PERIOD_MILLIS);
         int phaseMillis = Math.floorMod(Hashing.xxh3_64().hashCharsToLong(name), periodMillis);
         return policy.getRetentionChangeTimeMs() >= startMillis
-                || (startMillis + phaseMillis) / periodMillis != (endMillis + phaseMillis) / periodMillis;
+                || (startMillis + phaseMillis) / periodMillis != (endMillis + phaseMillis) / periodMillis
+                || (isFirst
+                        && Versions.readHeader(view, name, Retention.getHorizon(database) + 1)
+                                        .getCommitTimeMs()
+                                < endMillis - policy.getRetentionMs() - periodMillis);
     }
 }

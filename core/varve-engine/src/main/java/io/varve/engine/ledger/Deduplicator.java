@@ -105,6 +105,7 @@ public final class Deduplicator {
     }
 
     private static Response replayRequest(IndexView view, Request request, LedgerEntry entry) {
+        RequestLedger.requireRestoredJob(view, request, entry);
         // A replay would not record the request's key.
         boolean hasEqualInputs = request.getIdempotencyKey().isEmpty()
                 && RequestDigests.matchesInputs(entry.getResponse().getReceipt(), request);

@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import io.varve.engine.catalog.DatabaseLineage;
 import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.index.Family;
@@ -11,6 +12,7 @@ import io.varve.engine.state.StateFamily;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Request;
+import java.util.OptionalLong;
 
 /** The commits and fences of idempotency keys. Entries belong to the database name and are never removed. */
 final class IdempotencyKeys {
@@ -21,7 +23,19 @@ final class IdempotencyKeys {
     /** Returns the entry of {@code key}. An unused or empty key has neither a receipt nor a fence. */
     static KeyEntry getEntry(IndexView view, String database, String key) {
         KeyEntry entry = key.isEmpty() ? null : ENTRIES.get(view, encodeKey(database, key));
-        return entry == null ? KeyEntry.getDefaultInstance() : entry;
+        if (entry == null) {
+            return KeyEntry.getDefaultInstance();
+        }
+        // R8: a job that a restored backup lacks can run again, but not by a run from before the restore.
+        OptionalLong lossPosition = entry.hasReceipt()
+                ? DatabaseLineage.findLossPosition(
+                        view, database, entry.getReceipt().getVersion())
+                : OptionalLong.empty();
+        return lossPosition.isEmpty()
+                ? entry
+                : KeyEntry.newBuilder()
+                        .setFencePosition(lossPosition.getAsLong())
+                        .build();
     }
 
     static void recordCommit(Decision decision, Request request, CommitReceipt receipt) {

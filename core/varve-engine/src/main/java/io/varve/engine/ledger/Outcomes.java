@@ -159,6 +159,7 @@ public final class Outcomes {
             return findRecords(
                     view, unnamed, entry.getResponse().getTransaction().getId(), clock);
         }
+        RequestLedger.requireRestoredJob(view, request, entry);
         if (key.isEmpty() && entry != null) {
             key = entry.getIdempotencyKey();
         }

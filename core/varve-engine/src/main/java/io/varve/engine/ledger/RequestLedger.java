@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import io.varve.engine.catalog.DatabaseLineage;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -88,6 +89,21 @@ public final class RequestLedger {
         ByteBuffer fields = ByteBuffer.wrap(key);
         long highBits = Keys.invertOrder(fields.getLong()) << Short.SIZE | Short.toUnsignedLong(fields.getShort());
         return new RequestId(new UUID(highBits, fields.getLong()));
+    }
+
+    /** Fails with {@code LEDGER_EXPIRED} if {@code entry} is the lost commit of a keyed job, which must not seem done (R8). */
+    static void requireRestoredJob(IndexView view, Request request, @Nullable LedgerEntry entry) {
+        String database = request.getDatabase();
+        if (entry != null
+                && entry.getResponse().hasReceipt()
+                && !request.getIdempotencyKey().isEmpty()
+                && !IdempotencyKeys.getEntry(view, database, request.getIdempotencyKey())
+                        .hasReceipt()
+                && DatabaseLineage.findLossPosition(
+                                view, database, entry.getResponse().getReceipt().getVersion())
+                        .isPresent()) {
+            throw newRestoredException(database, RequestId.parse(request.getRequestId()));
+        }
     }
 
     private static FailureException newRestoredException(String database, RequestId id) {

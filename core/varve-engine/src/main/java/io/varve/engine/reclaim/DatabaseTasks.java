@@ -32,8 +32,10 @@ public final class DatabaseTasks {
         return context.stateMachine()
                 .decide(decision -> decision.getWallTime().nodeMillis())
                 .thenCompose(nowMillis -> {
-                    RetentionPass pass =
-                            new RetentionPass(previousPassMillis.orElse(nowMillis - FIRST_PASS_MILLIS), nowMillis);
+                    RetentionPass pass = new RetentionPass(
+                            previousPassMillis.orElse(nowMillis - FIRST_PASS_MILLIS),
+                            nowMillis,
+                            previousPassMillis.isEmpty());
                     return visitDatabases((decision, minName) -> pass.runStep(
                                     decision,
                                     minName,

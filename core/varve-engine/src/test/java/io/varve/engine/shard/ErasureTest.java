@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches the bytes of the store, and those of its zstd frames, at the moment that an erasure is reported complete. */
 class ErasureTest {
@@ -168,6 +169,27 @@ class ErasureTest {
                 .setDatabase("deleted")
                 .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)));
         awaitErasure("deleted", Load.IDLE);
+        assertThat(findObjects(SECRET)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The node cannot tell the message that 0.1.0 generates from a user's",
+            withExceptions = AssertionError.class)
+    void erasesPredicateThatCommandOfFirstReleaseSentAfterUpgrade() {
+        startShard(1, IndexOptions.DEFAULT);
+        execute(fixture.newCommit("row"));
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        Request.Builder deletion = fixture.newCommit();
+        deletion.getCommitBuilder()
+                .setMessage("Delete where email='" + SECRET + "'")
+                .getChangesBuilder(0)
+                .addRemovedBlockIds(1);
+        execute(deletion);
+        execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)));
+        awaitErasure(ShardFixture.DATABASE, Load.IDLE);
+
         assertThat(findObjects(SECRET)).isEmpty();
     }
 

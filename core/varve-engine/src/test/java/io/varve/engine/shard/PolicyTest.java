@@ -17,10 +17,13 @@ import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SetPolicy;
 import io.varve.protocol.v1.StoredRange;
 import io.varve.protocol.v1.UsageDescriptor;
+import io.varve.storage.WriteResult;
+import io.varve.testkit.ProcessEnvironment;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -189,6 +192,24 @@ class PolicyTest {
                 .extracting(
                         UsageDescriptor::getStoredBytes, UsageDescriptor::getCommitCount, UsageDescriptor::getReadCount)
                 .containsExactly(blockBytes, 1L, 0L);
+    }
+
+    @Test
+    void makesUpExpiriesThatWereDueWithoutALeader() {
+        setPolicy(null, retainMinutes(30 * 24 * 60));
+        commitBlocks("one");
+        fixture.environment.await(leader.shard.stepDown());
+        ProcessEnvironment host = new ProcessEnvironment(fixture.environment, Runnable::run);
+        host.setWallOffsetMillis(Duration.ofDays(32).toMillis());
+        leader = fixture.startNode(host);
+        leader.connection.mapWriteReplies(reply -> reply instanceof WriteResult.Applied applied
+                ? new WriteResult.Applied(applied.token(), OptionalLong.of(host.currentTimeMillis()))
+                : reply);
+        fixture.environment.await(leader.startTakeover());
+
+        fixture.environment.runFor(Duration.ofMinutes(1));
+
+        assertThat(getHorizon()).isEqualTo(1);
     }
 
     private static PolicySettings.Builder retainMinutes(int minuteCount) {

@@ -21,8 +21,10 @@ import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RestorePage;
 import io.varve.testkit.Testbed;
 import java.nio.charset.StandardCharsets;
@@ -221,5 +223,33 @@ class RestoreIntegrityTest extends BackupTestBase {
                         .getSnapshot()
                         .getVersion())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void rerunAppliesALostJobOnceAfterARestoreUnderItsOwnName() {
+        leader.execute(fixture.newCommit("monday").setIdempotencyKey("monday"));
+        createBackup(DATABASE);
+        Request.Builder lost = fixture.newCommit("tuesday").setIdempotencyKey("tuesday");
+        leader.execute(lost);
+        dropDatabase(DATABASE);
+        restoreDatabase(DATABASE, Integer.MAX_VALUE);
+        long position = leader.execute(fixture.newRequest().setGetLogPosition(GetLogPosition.getDefaultInstance()))
+                .getLogStatus()
+                .getLogPosition();
+
+        List<Response> resends =
+                List.of(leader.execute(lost), leader.execute(lost.clone().clearRequestId()));
+        for (String day : List.of("monday", "tuesday", "tuesday")) {
+            assertThat(leader.execute(fixture.newCommit(day)
+                                    .setIdempotencyKey(day)
+                                    .setLogPosition(position))
+                            .hasReceipt())
+                    .isTrue();
+        }
+
+        assertThat(leader.readTable(leader.readLatestVersion())).containsExactly("monday", "tuesday");
+        assertThat(resends)
+                .map(response -> response.getFailure().getCode())
+                .containsExactly(FailureCode.LEDGER_EXPIRED, FailureCode.SUPERSEDED);
     }
 }

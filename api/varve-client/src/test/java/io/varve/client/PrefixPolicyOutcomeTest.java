@@ -1,0 +1,39 @@
+package io.varve.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Response;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PrefixPolicyOutcomeTest {
+    /** A resolve of the reported id must not say "no effect" while another shard's request can have one. */
+    @Test
+    void uncertainOutcomeNamesEveryRequestThatWasSent() {
+        ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder().setClusterId("cluster");
+        IntStream.range(0, 4).forEach(index -> cluster.addShardsBuilder());
+        Set<String> sentIds = ConcurrentHashMap.newKeySet();
+        RequestHandler handler = request -> {
+            if (!request.hasSetPolicy()) {
+                return CompletableFuture.completedFuture(
+                        Response.newBuilder().setCluster(cluster).build());
+            }
+            sentIds.add(request.getRequestId());
+            return CompletableFuture.completedFuture(ScriptedCluster.newFailure(FailureCode.LEDGER_EXPIRED));
+        };
+        try (VarveClient client = VarveClient.connect(handler)) {
+            assertThatThrownBy(() -> client.getPolicies().removePrefixPolicy("acme"))
+                    .isInstanceOfSatisfying(
+                            UncertainOutcomeException.class,
+                            error -> assertThat(sentIds)
+                                    .containsExactly(error.request().requestId().toString()));
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# A missed expiry was not made up
+
+Found by an independent test of the operator's tools.
+
+## Symptom
+
+A node that ran at the same hours each day never applied `--retain 30d` to most databases.
+
+## Cause
+
+Each database is due at one time of day, and a new leader looked back ten minutes.
+
+## Fix
+
+A leader's first pass also expires each database whose oldest version is overdue by a whole period. Looking back a day was rejected: each takeover would start an erasure for every database.
+
+## Test
+
+`PolicyTest.makesUpExpiriesThatWereDueWithoutALeader`, which failed without the fix.
+
+## Cost
+
+One index lookup for each database with a retention, after each takeover.
