@@ -3,6 +3,7 @@ package io.varve.engine.fsck;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.identity.StoredRoots;
 import io.varve.engine.index.IndexCache;
+import io.varve.engine.log.RevisionRecord;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.ShardConcurrency;
 import io.varve.engine.store.StoreClient;
@@ -10,6 +11,7 @@ import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -49,6 +51,13 @@ public final class Fsck {
                                 new ShardScanner(new ShardLog(store, shard), streams, cache), report, tableCheck),
                         store.getEventLoop())
                 .thenCompose(ignored -> new StreamCheck(store, report).checkStreams())
+                .thenCompose(ignored -> store.listPages(RevisionRecord.KEY_PREFIX, page -> {
+                    report.objectCount += page.entries().size();
+                    report.objectBytes += page.entries().stream()
+                            .mapToLong(ListPage.Entry::size)
+                            .sum();
+                    return CompletableFuture.completedFuture(null);
+                }))
                 .thenApply(ignored -> report.build());
     }
 

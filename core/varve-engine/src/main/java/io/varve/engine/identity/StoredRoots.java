@@ -27,7 +27,7 @@ public final class StoredRoots implements Roots {
                         IntStream.range(0, identity.shardCount()).boxed().toList(),
                         PARALLEL_READ_COUNT,
                         shard -> new ShardLog(store, shard)
-                                .readRoot()
+                                .readCurrentRoot()
                                 .thenAccept(
                                         root -> root.extents().forEach(extent -> streamIds.add(extent.getStreamId()))),
                         store.getEventLoop()))

@@ -44,7 +44,7 @@ final class LogWalker {
     }
 
     CompletableFuture<Void> refreshRoot() {
-        return log.readRoot().thenAccept(tail::adoptRoot);
+        return log.readCurrentRoot().thenAccept(tail::adoptRoot);
     }
 
     /** Reads every section that is durable now. {@code isStreaming} tells whether the leader keeps the tail current. */

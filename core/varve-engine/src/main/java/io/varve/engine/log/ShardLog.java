@@ -32,6 +32,25 @@ public record ShardLog(StoreClient store, int shard) {
                 .thenApply(root -> root.orElseThrow(() -> new MissingObjectException(getRootKey())));
     }
 
+    /** Like {@link #readRoot}, but fails if the store holds an old copy of the root (S16). */
+    public CompletableFuture<Root> readCurrentRoot() {
+        CompletableFuture<Root> rootRead = readRoot();
+        return RevisionRecord.readRecord(this, Priority.FOREGROUND)
+                .thenCompose(record -> rootRead
+                        // Only a read that starts after the record's can prove that the root is behind it.
+                        .thenCompose(root -> root.revision() < record.revision() ? readRoot() : rootRead)
+                        .thenApply(root -> {
+                            if (root.revision() < record.revision()) {
+                                throw new CorruptObjectException(
+                                        getRootKey(),
+                                        "is an old copy: it has revision " + root.revision() + ", but '"
+                                                + RevisionRecord.getKey(shard) + "' records revision "
+                                                + record.revision());
+                            }
+                            return root;
+                        }));
+    }
+
     private static RootFooter parseRootFooter(Footer footer) {
         RootFooter message = footer.parse(
                 footer.type() == ObjectType.MULTI_KEY_ROOT ? footer.type() : ObjectType.ROOT, RootFooter.parser());

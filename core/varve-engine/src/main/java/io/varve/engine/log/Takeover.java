@@ -99,7 +99,13 @@ public final class Takeover {
         CompletableFuture<Long> sealing = walker.callReader(extent, reader -> reader.sealStream(nextSlot, isNearEnd));
         // The records are applied while the seals are in flight.
         replica.getIndex();
-        return sealing.thenCompose(endSlot -> walker.readExtent(extent, endSlot).thenApply(ignored -> endSlot));
+        // S16: a standby has not read the root, and its swap would succeed on an old copy of the one that it knows.
+        CompletableFuture<Void> rootCheck = RevisionRecord.readRecord(log, Priority.FOREGROUND)
+                .thenCompose(record -> record.revision() > tail.getRoot().revision()
+                        ? walker.refreshRoot()
+                        : CompletableFuture.completedFuture(null));
+        return sealing.thenCompose(
+                endSlot -> walker.readExtent(extent, endSlot).thenCombine(rootCheck, (read, checked) -> endSlot));
     }
 
     private CompletableFuture<Optional<StreamWriter>> sealLegacyLog(EpochId endedEpoch, LegacyPosition start) {
@@ -140,7 +146,7 @@ public final class Takeover {
                                     root.withLeader(epoch, nodeId, nodeAddress, endSlot, extent),
                                     replica.isNearEnd() ? Priority.CRITICAL : Priority.FOREGROUND)
                             .thenCompose(swapped -> swapped.map(CompletableFuture::completedFuture)
-                                    .orElseGet(log::readRoot))
+                                    .orElseGet(log::readCurrentRoot))
                             .thenAccept(tail::adoptRoot)
                             .thenCompose(ignored -> tail.getRoot().epoch().equals(epoch)
                                     ? confirmEpoch(epoch, writer)

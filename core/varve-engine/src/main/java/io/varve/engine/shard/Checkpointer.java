@@ -4,6 +4,7 @@ import io.varve.engine.format.IndexManifest;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.log.LogWriter;
+import io.varve.engine.log.RevisionRecord;
 import io.varve.engine.log.Root;
 import io.varve.engine.reclaim.Sweeper;
 import io.varve.engine.store.Priority;
@@ -38,6 +39,9 @@ final class Checkpointer implements Sweeper.Checkpoints {
 
     private boolean isRequested;
 
+    private long recordedRevision;
+    private CompletableFuture<Void> revisionWrite = CompletableFuture.completedFuture(null);
+
     /** Random, so that the checkpoints of a stream's shards drift apart. */
     private double intervalFactor;
 
@@ -52,6 +56,17 @@ final class Checkpointer implements Sweeper.Checkpoints {
         // Shards that start together must not checkpoint together.
         this.lastCheckpointNanos = epoch.getEnvironment().nanoTime()
                 - epoch.getEnvironment().getRandom().nextLong(intervalNanos);
+        recordRevision();
+    }
+
+    /** S16: nothing waits for this write, and the next call of {@link #checkpointIfDue} repeats it after a failure. */
+    private void recordRevision() {
+        long revision = root.revision();
+        if (recordedRevision < revision && revisionWrite.isDone()) {
+            revisionWrite =
+                    RevisionRecord.raiseRevision(epoch.getLog(), revision).thenRun(() -> recordedRevision = revision);
+            revisionWrite.thenRun(this::recordRevision);
+        }
     }
 
     @Override
@@ -75,6 +90,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
 
     /** Writes a checkpoint if one is due. Calls must not overlap. */
     CompletableFuture<Void> checkpointIfDue() {
+        recordRevision();
         long nowNanos = epoch.getEnvironment().nanoTime();
         if (!isRequested && !isDue(nowNanos - lastCheckpointNanos)) {
             return CompletableFuture.completedFuture(null);
@@ -135,6 +151,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
                     root = swapped.orElseThrow(() -> epoch.end("another writer swapped the root"));
                     epoch.getWriter().recordCheckpoint(position);
                     epoch.getListener().onRootSwapped(root);
+                    recordRevision();
                 });
     }
 }

@@ -21,6 +21,7 @@ public enum ObjectType {
     STREAM(10),
     STREAM_SEGMENT(11),
     STREAM_ZONES(12),
+    REVISION(16),
     /** The record of a stream that can have overflow keys or zones. Release 0.2.0 would not seal those, so it must refuse the stream. */
     OVERFLOW_STREAM(13);
 

@@ -61,6 +61,7 @@ public final class StreamReader {
 
     private @Nullable StreamRecord record;
     private CompletableFuture<Void> firstRecordRead = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> recordChange = new CompletableFuture<>();
     private @Nullable CompletableFuture<Long> sealing;
 
     /** All earlier slots hold segments, or did until they were trimmed. */
@@ -354,12 +355,16 @@ public final class StreamReader {
         if (hasEnded() || sealSlot < durableSlot) {
             return sealTail(sealStore, BUSY_BATCH_SIZE);
         }
-        return getRecord().publishEnd(sealStore, sealSlot).thenCompose(swapped -> {
-            swapped.ifPresent(this::adoptRecord);
-            return swapped.isPresent()
-                    ? CompletableFuture.completedFuture(sealSlot)
-                    : refreshRecord().thenCompose(ignored -> publishEnd(sealStore, sealSlot));
-        });
+        // A running writer changes the record too. The polls of awaitPublishedEnd show that sooner than the failed
+        // swap.
+        CompletableFuture<Void> change = recordChange;
+        return getRecord()
+                .publishEnd(sealStore, sealSlot)
+                .thenCompose(swapped -> swapped.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> StreamRecord.readRecord(store, streamId)))
+                .thenAccept(this::adoptRecord)
+                .applyToEither(change, ignored -> sealSlot)
+                .thenCompose(slot -> publishEnd(sealStore, slot));
     }
 
     /** Returns the first slot in which {@code visitor} finds no segment. Batches grow, to overtake a busy writer. */
@@ -430,6 +435,9 @@ public final class StreamReader {
                 || other.endSlot() < record.endSlot()) {
             record = other;
             advanceDurableSlot(other.hasEnded() ? other.endSlot() : other.trimSlot());
+            CompletableFuture<Void> change = recordChange;
+            recordChange = new CompletableFuture<>();
+            change.complete(null);
         }
     }
 

@@ -90,7 +90,7 @@ class LogDamageTest {
             node.execute(fixture.newCommit("block-" + index));
             fixture.environment.runFor(Duration.ofMillis(100));
             keysByCommit.add(listAllKeys().stream()
-                    .filter(key -> !earlierKeys.contains(key))
+                    .filter(key -> key.startsWith(StreamLayout.SLOT_PREFIX) && !earlierKeys.contains(key))
                     .sorted(Comparator.comparingInt(String::length))
                     .toList());
         }

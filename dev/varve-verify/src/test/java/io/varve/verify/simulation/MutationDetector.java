@@ -18,6 +18,7 @@ public final class MutationDetector {
             SlowKeyScenarioTest.class,
             ZonalLogTest.class,
             LostSegmentTest.class,
+            OldCopyTest.class,
             ZoneFailureTest.class,
             IdentityScenarioTest.class,
             ZoneOwnershipTest.class,

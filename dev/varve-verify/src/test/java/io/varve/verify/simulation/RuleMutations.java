@@ -39,7 +39,7 @@ final class RuleMutations {
                 .extracting(RuleMutation::rule)
                 .hasSameElementsAs(Stream.concat(
                                 IntStream.rangeClosed(1, 18).mapToObj(number -> "R" + number),
-                                IntStream.rangeClosed(1, 15).mapToObj(number -> "S" + number))
+                                IntStream.rangeClosed(1, 16).mapToObj(number -> "S" + number))
                         .toList());
     }
 
