@@ -51,6 +51,14 @@ public final class RequestMemory {
 
     public static long estimateResponseBytes(Response response) {
         long size = response.getSerializedSize();
+        if (response.hasBatchPage()) {
+            return size
+                    + ELEMENT_OVERHEAD_BYTES
+                            * response.getBatchPage().getBatchesList().stream()
+                                    .flatMap(batch -> batch.getChangesList().stream())
+                                    .mapToLong(change -> 2L + change.getAddedBlocksCount())
+                                    .sum();
+        }
         return response.hasBlockContent() || response.hasRowPage() || response.hasEncodedRows()
                 ? estimateArrayBytes(size)
                 : size + Math.min(PAGE_OBJECT_FACTOR * size, MAX_PAGE_OBJECT_BYTES);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.MemoryPool;
@@ -80,11 +82,13 @@ class HttpMemoryTest {
             }
         };
         connections.addConnection(channel);
-        FullHttpRequest request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1, HttpMethod.POST, "/body", Unpooled.wrappedBuffer(new byte[BLOCK_BYTES]));
+        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/body");
         request.headers().set("host", "localhost").set("content-type", HttpReply.JSON);
 
-        channel.writeInbound(request);
+        channel.writeInbound(
+                request,
+                new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[BLOCK_BYTES])),
+                new DefaultLastHttpContent(Unpooled.wrappedBuffer(new byte[1])));
         assertThat(channel.<FullHttpResponse>readOutbound().status().code()).isEqualTo(200);
         assertThat(handler)
                 .extracting("body.buffer", InstanceOfAssertFactories.BYTE_ARRAY)

@@ -1,0 +1,15 @@
+# Expiries and rollbacks of large journals ended nodes
+
+**Found by** an independent stress test (70 transactions that expired together ended every future leader) and an independent test of the engine (20 concurrent rollbacks of 60 MB).
+
+**Cause,** as reported. An index read keeps every page that it has loaded, outside the pool. One timer step loaded the first journal page, of up to 16 MB, of 256 transactions. Timers are durable, so each successor did the same.
+
+**Fix.** `PinnedExtents` reserves pages before they load. A read without memory drops its pages and [waits](bug-unbounded-memory.md) for twice as much. That alone would not bound the timer step, which is one read,
+so the step ends after 8 MiB of journal pages. The reloading of an earlier attempt's reads stops at 64 MiB, or it would load all 256 pages anyway. A value of 4 MiB or more gets its own section, so that scans and merges of
+neighboring keys do not load it.
+
+Three nodes with 1 GiB opened the store on which 0.3.0 had just exited, and committed.
+
+**Tests.** `JournalMemoryTest`.
+
+**Cost.** Large reads wait for each other. Speed was not measured. The index format is unchanged.
