@@ -77,7 +77,8 @@ public final class Database {
 
     /**
      * Takes over an open transaction and fences {@code replacedOwner}. A prefix of the staged blocks is kept, which
-     * covers the last savepoint; {@link Transaction#createSavepoint} tells its length.
+     * covers the last savepoint; {@link Transaction#createSavepoint} tells its length. The transaction keeps the key and
+     * the request id with which it began.
      */
     public Transaction resumeTransaction(String id, String replacedOwner) {
         return resumeTransaction(id, replacedOwner, TransactionOptions.DEFAULT);

@@ -1,15 +1,19 @@
 package io.varve.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.varve.client.internal.call.RunOrigin;
 import io.varve.client.internal.outcome.RunOutcome;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.JobContext;
 import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RunStart;
+import io.varve.protocol.v1.TransactionDescriptor;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -55,6 +59,22 @@ final class JobState {
     boolean matchesIdentity(@Nullable String key, @Nullable RequestId id) {
         return (key == null || key.equals(idempotencyKey))
                 && (id == null || id.toString().equals(requestId.get()));
+    }
+
+    /** Returns a begin request with the identity that other runs of the job share. */
+    BeginTransaction.Builder newBeginRequest() {
+        return BeginTransaction.newBuilder()
+                .setCommitKey(idempotencyKey)
+                .setCommitRequestId(isIdSaved ? requestId.get() : "");
+    }
+
+    /** Returns a run with the same origin that also has the identity with which {@code transaction} began. */
+    JobState adoptIdentity(TransactionDescriptor transaction) {
+        String key = idempotencyKey.isEmpty() ? transaction.getCommitKey() : idempotencyKey;
+        String id = outcome.isRepeatable() ? requestId.get() : transaction.getCommitRequestId();
+        return key.equals(idempotencyKey) && id.equals(requestId.get())
+                ? this
+                : new JobState(key, () -> id, !id.isEmpty(), origin);
     }
 
     RunOutcome getOutcome() {
@@ -136,7 +156,15 @@ final class JobState {
         return request.getRequestId().isEmpty() ? requestId.get() : request.getRequestId();
     }
 
+    /** A commit under another key would escape a resolve of the job's key. */
     String selectIdempotencyKey(Request.Builder request) {
+        checkArgument(
+                idempotencyKey.isEmpty()
+                        || request.getIdempotencyKey().isEmpty()
+                        || request.getIdempotencyKey().equals(idempotencyKey),
+                "The commit has idempotency key '%s'; expected none, or '%s', with which its job or transaction began",
+                request.getIdempotencyKey(),
+                idempotencyKey);
         return request.getIdempotencyKey().isEmpty() ? idempotencyKey : request.getIdempotencyKey();
     }
 
@@ -149,7 +177,7 @@ final class JobState {
     CompletableFuture<Response> resolveFailure(CompositeOperation operation, Response response, String exemptOwner) {
         Optional<Resolve> resolve = outcome.planResolve(response, exemptOwner);
         if (resolve.isEmpty()) {
-            return CompletableFuture.completedFuture(outcome.classifyStep(response));
+            return CompletableFuture.completedFuture(outcome.classifyStep(response, exemptOwner));
         }
         // A fenced key covers every request id, and leaves a saved one usable for a corrected run.
         Request.Builder request = RequestIdentity.fromFields(

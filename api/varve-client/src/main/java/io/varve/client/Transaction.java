@@ -302,7 +302,7 @@ public final class Transaction implements AutoCloseable {
 
     /** Sends the commit after a staging failure too: only the leader knows the journal, the key and the request id. */
     private CompletableFuture<Response> runCommit(CompositeOperation operation, Request.Builder request) {
-        RunOrigin origin = database.beginRun(request.getIdempotencyKey());
+        RunOrigin origin = database.beginRun(job.selectIdempotencyKey(request));
         StagingPipeline current;
         synchronized (this) {
             current = endOpenBatch();
@@ -332,7 +332,8 @@ public final class Transaction implements AutoCloseable {
         return OutcomeClassifier.classifyTransactionCommit(response, stagingStatus);
     }
 
-    private synchronized RequestIdentity getIdentity() {
+    /** Returns the identity that covers every commit attempt so far. After a resume, it has the key of the begin. */
+    public synchronized RequestIdentity getIdentity() {
         return identity;
     }
 

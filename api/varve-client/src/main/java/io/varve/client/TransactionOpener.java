@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.protocol.v1.Batch;
-import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.ListBatches;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one call that begins or resumes a transaction. */
 final class TransactionOpener {
     private final Database database;
-    private final JobState job;
     private final Duration lease;
+    private volatile JobState job;
     private volatile @Nullable Transaction transaction;
 
     TransactionOpener(Database database, TransactionOptions options) {
@@ -37,7 +36,7 @@ final class TransactionOpener {
         String id = database.getDispatcher().operations().generateRequestId();
         Request.Builder request = Request.newBuilder()
                 .setRequestId(id)
-                .setBeginTransaction(BeginTransaction.newBuilder().setLeaseMs((int) lease.toMillis()));
+                .setBeginTransaction(job.newBeginRequest().setLeaseMs((int) lease.toMillis()));
         return startCall(id, operation -> acquireOwnership(operation, request));
     }
 
@@ -73,11 +72,15 @@ final class TransactionOpener {
     private CompletableFuture<Response> acquireOwnership(CompositeOperation operation, Request.Builder request) {
         return operation
                 .sendMutation(request, /* hasCallerId= */ false, /* origin= */ null)
-                .thenApply(response -> {
-                    if (!response.hasFailure()) {
-                        transaction = new Transaction(database, job, response.getTransaction());
+                .thenCompose(response -> {
+                    if (response.hasFailure()) {
+                        return CompletableFuture.completedFuture(response);
                     }
-                    return response;
+                    if (!database.hasJob()) {
+                        job = job.adoptIdentity(response.getTransaction());
+                    }
+                    transaction = new Transaction(database, job, response.getTransaction());
+                    return job.beginRun(operation).thenApply(lookup -> lookup.hasFailure() ? lookup : response);
                 });
     }
 

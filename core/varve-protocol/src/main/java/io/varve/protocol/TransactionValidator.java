@@ -16,8 +16,15 @@ final class TransactionValidator {
     static void validateRequest(Request request) {
         switch (request.getOperationCase()) {
             case COMMIT -> validateCommit(request.getCommit());
-            case BEGIN_TRANSACTION ->
+            case BEGIN_TRANSACTION -> {
                 validateLease(request.getBeginTransaction().getLeaseMs());
+                validateOptionalId(
+                        "commit_request_id", request.getBeginTransaction().getCommitRequestId());
+                if (!request.getBeginTransaction().getCommitKey().isEmpty()) {
+                    RequestValidator.validateName(
+                            "commit_key", request.getBeginTransaction().getCommitKey());
+                }
+            }
             case STAGE_BATCH -> validateStage(request.getStageBatch());
             case RENEW_TRANSACTION ->
                 validateHandle(request.getRenewTransaction().getTransaction());

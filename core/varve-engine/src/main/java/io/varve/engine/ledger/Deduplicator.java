@@ -26,7 +26,10 @@ public final class Deduplicator {
 
     /** Returns the recorded outcome of {@code request}, or runs {@code mutation} if it provably never ran. */
     public static Response executeOnce(
-            Decision decision, Request request, BiFunction<Decision, Request, Response> mutation) {
+            Decision decision,
+            Request request,
+            TransactionOutcomes transactions,
+            BiFunction<Decision, Request, Response> mutation) {
         KeyEntry keyEntry =
                 IdempotencyKeys.getEntry(decision.getView(), request.getDatabase(), request.getIdempotencyKey());
         if (keyEntry.hasReceipt()) {
@@ -37,8 +40,17 @@ public final class Deduplicator {
                 ? null
                 : RequestLedger.getEntry(
                         decision.getView(), request.getDatabase(), id, CallerClock.of(request, decision.getWallTime()));
-        if (recorded != null) {
+        String exemptId = recorded == null ? "" : recorded.getExemptTransactionId();
+        if (recorded != null && !transactions.isOpen(decision.getView(), request.getDatabase(), exemptId)) {
             return replayRequest(decision.getView(), request, recorded);
+        }
+        if (recorded != null
+                && !RequestId.isSameId(
+                        exemptId, request.getCommit().getTransaction().getId())) {
+            // A refusal would be untrue if that transaction commits.
+            return Failures.newResponse(
+                    FailureCode.SUPERSEDED,
+                    "Request " + id + " was cancelled, except for transaction " + exemptId + "; resolve it");
         }
         Response response = IdempotencyKeys.isSuperseded(keyEntry, request, getOwner(request))
                         || isFencedInAnotherLog(decision, keyEntry, request)
@@ -48,7 +60,7 @@ public final class Deduplicator {
             LedgerEntry.Builder entry = LedgerEntry.newBuilder()
                     .setRequestDigest(RequestDigests.digestRequest(request))
                     .setCommitDigest(RequestDigests.digestCommit(request))
-                    .setResponse(ResultRecords.toRecord(response))
+                    .setResponse(ResultRecords.toRecord(redactOffsets(response)))
                     .setIdempotencyKey(response.hasFailure() ? request.getIdempotencyKey() : "");
             if (response.hasReceipt()) {
                 UndoneCommits.findChangedTables(request, response.getReceipt()).ifPresent(entry::setChangedTables);
@@ -88,6 +100,15 @@ public final class Deduplicator {
             }
             return Failures.newResponse(refusal);
         }
+    }
+
+    /** An erasure removes the values of offsets, and leaves the ledger. */
+    private static Response redactOffsets(Response response) {
+        return Failures.hasCode(response, FailureCode.OFFSET_CONFLICT)
+                ? Failures.newResponse(response.getFailure().toBuilder()
+                        .setMessage("An offset did not have the expected value at version "
+                                + response.getFailure().getCurrentVersion()))
+                : response;
     }
 
     private static Response replayKey(IndexView view, Request request, KeyEntry entry) {

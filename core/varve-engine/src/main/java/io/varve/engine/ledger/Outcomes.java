@@ -39,13 +39,18 @@ public final class Outcomes {
                 request.getGetOutcome().getTransactionId(),
                 CallerClock.of(request, query.getWallTime()));
         OutcomeReport.Builder report = records.toReport();
-        String exemptOwner = records.keyEntry().getExemptOwner();
-        if (report.getState() == State.CANCELLED
-                && !exemptOwner.isEmpty()
-                && transactions.hasOpenTransaction(query.getView(), request.getDatabase(), exemptOwner)) {
+        if (report.getState() == State.CANCELLED && hasOpenExemption(query.getView(), request.getDatabase(), records)) {
             report.setState(State.NOT_FOUND);
         }
         return describeOutcome(query.getView(), request, records, report);
+    }
+
+    /** Returns whether a transaction can still commit in spite of the key's fence or the id's cancellation. */
+    private boolean hasOpenExemption(IndexView view, String database, Records records) {
+        return transactions.isOpen(view, database, records.getExemptTransactionId())
+                || !transactions
+                        .findOwnedTransaction(view, database, records.keyEntry().getExemptOwner())
+                        .isEmpty();
     }
 
     /** Returns the id of the transaction in the recorded result of {@code requestId}, or an empty string. */
@@ -76,8 +81,11 @@ public final class Outcomes {
             transactions.abortTransaction(
                     decision, request.getDatabase(), records.transaction().getId());
         }
-        RequestId id = records.unusedId();
+        RequestId id = records.getExemptTransactionId().isEmpty() ? records.unusedId() : RequestLedger.parseId(request);
         if (id != null) {
+            String ownedId = transactions.findOwnedTransaction(
+                    view, request.getDatabase(), request.getResolve().getExemptOwner());
+            boolean isExempt = records.unusedId() != null || ownedId.equals(records.getExemptTransactionId());
             Response refusal = Failures.newResponse(
                     FailureCode.REQUEST_CANCELLED,
                     "Request " + id + " was cancelled by a resolve call or a failed run; use a new request id");
@@ -87,6 +95,7 @@ public final class Outcomes {
                     id,
                     LedgerEntry.newBuilder()
                             .setResponse(ResultRecords.toRecord(refusal))
+                            .setExemptTransactionId(isExempt ? ownedId : "")
                             .build());
         }
         if (report.getState() == State.NOT_FOUND) {
@@ -203,6 +212,10 @@ public final class Outcomes {
             @Nullable LedgerEntry ledgerEntry,
             @Nullable RequestId unusedId,
             TransactionDescriptor transaction) {
+        String getExemptTransactionId() {
+            return ledgerEntry == null ? "" : ledgerEntry.getExemptTransactionId();
+        }
+
         OutcomeReport.Builder toReport() {
             OutcomeReport.Builder report = OutcomeReport.newBuilder().setLogPosition(keyEntry.getFencePosition());
             if (keyEntry.hasReceipt() || transaction.hasReceipt()) {

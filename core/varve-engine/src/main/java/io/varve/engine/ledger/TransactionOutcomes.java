@@ -15,8 +15,14 @@ public interface TransactionOutcomes {
     /** Returns the tables that the committed transaction {@code id} changed. There are none if release 0.3.0 committed it. */
     ChangedTables getChangedTables(IndexView view, String database, String id);
 
-    /** Returns whether an open transaction of {@code database} has {@code owner}. */
-    boolean hasOpenTransaction(IndexView view, String database, String owner);
+    /** Returns the id of the open transaction that has {@code owner}, or an empty string. */
+    String findOwnedTransaction(IndexView view, String database, String owner);
+
+    /** {@code id} may be empty. */
+    default boolean isOpen(IndexView view, String database, String id) {
+        TransactionDescriptor transaction = id.isEmpty() ? null : findTransaction(view, database, id);
+        return transaction != null && transaction.getState() == TransactionDescriptor.State.OPEN;
+    }
 
     /** Aborts the open transaction {@code id}. */
     void abortTransaction(Decision decision, String database, String id);

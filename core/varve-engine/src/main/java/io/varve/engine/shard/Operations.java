@@ -50,7 +50,8 @@ final class Operations {
         if (request.hasResolve()) {
             return OUTCOMES.resolveOutcome(decision, request);
         }
-        Response response = Deduplicator.executeOnce(decision, request, Operations::executeMutation);
+        Response response = Deduplicator.executeOnce(
+                decision, request, StoredTransactionOutcomes.INSTANCE, Operations::executeMutation);
         if (request.getCommit().hasTransaction() && response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
             Transactions.fenceCommitAttempts(decision, request);
         }

@@ -130,7 +130,9 @@ public final class ResultRecords {
                 .setStoredBytes(message.getStoredBytes())
                 .setLeaseMs(message.getLeaseMs())
                 .setLeaseRemainingMs(message.getLeaseRemainingMs())
-                .setMinSequence(message.getMinSequence());
+                .setMinSequence(message.getMinSequence())
+                .setCommitKey(message.getCommitKey())
+                .setCommitRequestId(message.getCommitRequestId());
         if (message.hasReceipt()) {
             builder.setReceipt(toRecord(message.getReceipt()));
         }
@@ -148,7 +150,9 @@ public final class ResultRecords {
                 .setStoredBytes(record.getStoredBytes())
                 .setLeaseMs(record.getLeaseMs())
                 .setLeaseRemainingMs(record.getLeaseRemainingMs())
-                .setMinSequence(record.getMinSequence());
+                .setMinSequence(record.getMinSequence())
+                .setCommitKey(record.getCommitKey())
+                .setCommitRequestId(record.getCommitRequestId());
         if (record.hasReceipt()) {
             builder.setReceipt(toMessage(record.getReceipt()));
         }

@@ -26,11 +26,17 @@ public enum StoredTransactionOutcomes implements TransactionOutcomes {
     }
 
     @Override
-    public boolean hasOpenTransaction(IndexView view, String database, String owner) {
+    public String findOwnedTransaction(IndexView view, String database, String owner) {
+        if (owner.isEmpty()) {
+            return "";
+        }
         // The first owner is the transaction's id, so only the owner from a resume needs the scan.
         TransactionState begun = TransactionState.find(view, new TransactionKey(database, owner));
         return (begun == null ? TransactionState.scanOpen(view, database, "") : Stream.of(begun))
-                .anyMatch(transaction -> transaction.isOpen() && transaction.hasOwner(owner));
+                .filter(transaction -> transaction.isOpen() && transaction.hasOwner(owner))
+                .map(transaction -> transaction.key.id())
+                .findFirst()
+                .orElse("");
     }
 
     @Override

@@ -39,6 +39,8 @@ public final class Transactions {
         TransactionDescriptor.Builder descriptor = TransactionDescriptor.newBuilder()
                 .setId(id)
                 .setOwner(id)
+                .setCommitKey(request.getBeginTransaction().getCommitKey())
+                .setCommitRequestId(request.getBeginTransaction().getCommitRequestId())
                 .setState(TransactionDescriptor.State.OPEN)
                 .setBaseVersion(Databases.getDatabase(decision.getView(), request.getDatabase())
                         .getVersion())
@@ -135,6 +137,13 @@ public final class Transactions {
                     .setOutcomeClass(OutcomeClass.NOT_ADMITTED));
         }
         transaction.requireUnfenced(commit.getTransaction());
+        if (!transaction.descriptor.getCommitKey().isEmpty()
+                && !transaction.descriptor.getCommitKey().equals(request.getIdempotencyKey())) {
+            throw transaction.newRefusal(
+                    FailureCode.TRANSACTION_FENCED,
+                    "began with idempotency key '" + transaction.descriptor.getCommitKey()
+                            + "', which the commit lacks");
+        }
         if (commit.getBatchCount() != transaction.descriptor.getBatchCount()) {
             throw transaction.newRefusal(
                     FailureCode.JOURNAL_MISMATCH,

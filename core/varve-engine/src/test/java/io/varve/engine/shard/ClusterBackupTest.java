@@ -108,6 +108,10 @@ class ClusterBackupTest {
                 lost.clone().setResolve(Resolve.getDefaultInstance()),
                 lost.clone().clearIdempotencyKey().setGetOutcome(GetOutcome.getDefaultInstance()),
                 begin.clone().setResolve(Resolve.getDefaultInstance()),
+                begin.clone().setIdempotencyKey("import").setResolve(Resolve.getDefaultInstance()),
+                restored.newRequest()
+                        .setIdempotencyKey("import")
+                        .setResolve(Resolve.newBuilder().setTransactionId(begin.getRequestId())),
                 restored.newRequest()
                         .setAbortTransaction(AbortTransaction.newBuilder()
                                 .setTransaction(TransactionHandle.newBuilder().setId(begin.getRequestId()))))) {

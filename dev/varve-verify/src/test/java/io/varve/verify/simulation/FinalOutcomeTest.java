@@ -192,6 +192,16 @@ class FinalOutcomeTest extends ScenarioTestBase {
         assertThat(readTable()).containsExactly("a", "b");
     }
 
+    @Test
+    void commitCannotReplaceResolvedKeyOfItsTransaction() {
+        Transaction transaction = await(database.beginTransactionAsync(KEYED));
+        assertCancelled(database.resolveAsync(JOB));
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> await(transaction.newCommit().idempotencyKey("other").commitAsync()));
+        assertSuperseded(transaction.commitAsync());
+    }
+
     private void runFailingJob(Database target) {
         await(target.newJob(KEY, null)
                 .runStepsAsync(() -> CompletableFuture.failedFuture(new NumberFormatException())));

@@ -5,13 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
 import io.varve.client.CommitResult;
+import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Job;
+import io.varve.client.Outcome;
+import io.varve.client.RejectedException;
 import io.varve.client.RequestIdReusedException;
 import io.varve.client.RequestIdentity;
 import io.varve.client.Savepoint;
 import io.varve.client.Transaction;
 import io.varve.client.TransactionOptions;
+import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Cancellable;
@@ -127,6 +131,94 @@ class ReplayScenarioTest extends ScenarioTestBase {
             runSeconds(25);
             assertThat(await(transaction.commitAsync()).addedBlockCount()).isEqualTo(2);
         }
+    }
+
+    @Test
+    void resumedTransactionKeepsItsIdentity() {
+        for (TransactionOptions options : List.of(
+                TransactionOptions.DEFAULT.withIdempotencyKey("job"),
+                TransactionOptions.DEFAULT.withRequestId(generateId()))) {
+            Transaction first = await(database.beginTransactionAsync(options));
+            Transaction resumed =
+                    await(connectWorker("successor").resumeTransactionAsync(first.getId(), first.getOwner()));
+            long version = await(resumed.commitAsync()).version();
+            assertThat(await(await(database.beginTransactionAsync(options)).commitAsync())
+                            .version())
+                    .isEqualTo(version);
+        }
+    }
+
+    @Test
+    void keyedTransactionCannotCommitAsJobWithoutKey() {
+        Transaction first = await(database.beginTransactionAsync(TransactionOptions.DEFAULT.withIdempotencyKey("job")));
+        Transaction resumed = await(
+                database.newJob(null, null).getDatabase().resumeTransactionAsync(first.getId(), first.getOwner()));
+        assertThrows(RejectedException.class, () -> await(resumed.commitAsync()));
+    }
+
+    @Test
+    void failedBatchLeavesSavedIdOnlyToItsTransaction() {
+        RequestId id = generateId();
+        Transaction transaction = beginAndFailBatch(id);
+        assertThat(await(database.getOutcomeAsync(RequestIdentity.ofRequestId(id)))
+                        .state())
+                .isEqualTo(Outcome.State.NOT_FOUND);
+        assertThrows(
+                UncertainOutcomeException.class,
+                () -> await(newCommit(database, "a").requestId(id).commitAsync()));
+        assertThat(await(transaction.commitAsync()).requestId()).isEqualTo(id.toString());
+    }
+
+    @Test
+    void resolveEndsExemptionOfSavedId() {
+        RequestId id = generateId();
+        Transaction transaction = beginAndFailBatch(id);
+        assertThat(await(database.resolveAsync(RequestIdentity.ofRequestId(id))).state())
+                .isEqualTo(Outcome.State.CANCELLED);
+        assertThrows(RejectedException.class, () -> await(transaction.commitAsync()));
+    }
+
+    @Test
+    void replacedOwnerDoesNotCancelSavedId() {
+        TransactionOptions options = TransactionOptions.DEFAULT.withRequestId(generateId());
+        Transaction first = await(database.beginTransactionAsync(options));
+        Transaction resumed = await(database.resumeTransactionAsync(first.getId(), first.getOwner(), options));
+        await(first.stageBlockAsync(TABLE, encodeText("a")));
+        assertThrows(UncertainOutcomeException.class, () -> await(first.createSavepointAsync()));
+        assertThat(await(resumed.commitAsync()).replayed()).isFalse();
+    }
+
+    /** The ledger outlives the erasure of a database. */
+    @Test
+    void recordedOffsetConflictHasNoValues() {
+        await(database.newCommit().advanceOffset("cursor", 0, 4915112345678L).commitAsync());
+        RequestId id = generateId();
+        assertThat(assertThrows(
+                        RejectedException.class,
+                        () -> await(database.newCommit()
+                                .advanceOffset("cursor", 77777, 88888)
+                                .requestId(id)
+                                .commitAsync())))
+                .hasMessageContaining("4915112345678");
+        assertThat(await(database.getOutcomeAsync(RequestIdentity.ofRequestId(id)))
+                        .explanation())
+                .contains("OFFSET_CONFLICT")
+                .doesNotContain("4915112345678", "77777");
+    }
+
+    private Transaction beginAndFailBatch(RequestId id) {
+        Database target = cluster.newClient(worker, 0)
+                .timeout(Duration.ofSeconds(2))
+                .build()
+                .getDatabase(DATABASE);
+        Transaction transaction = await(target.beginTransactionAsync(TransactionOptions.DEFAULT.withRequestId(id)));
+        Savepoint savepoint = await(transaction.createSavepointAsync());
+        Cancellable fault = dropMessages(message -> message.request().hasStageBatch());
+        await(transaction.stageBlockAsync(TABLE, encodeText("lost")));
+        assertThrows(RejectedException.class, () -> await(transaction.createSavepointAsync()));
+        fault.cancel();
+        await(transaction.rollbackToAsync(savepoint));
+        return transaction;
     }
 
     private CommitResult commitBlock(RequestId id, boolean isStaged, String metadata) {

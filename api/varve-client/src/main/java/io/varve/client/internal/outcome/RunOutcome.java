@@ -134,7 +134,10 @@ public final class RunOutcome {
      * @param exemptOwner the transaction owner that may still commit the job after the error, or empty
      */
     public synchronized Optional<Resolve> planResolve(Response response, String exemptOwner) {
-        if (statesOutcome(response) || hasUncertainAttempt || !(isRepeatable() || hasUnrecordedAttempt)) {
+        if (statesOutcome(response)
+                || isReplacedOwner(response, exemptOwner)
+                || hasUncertainAttempt
+                || !(isRepeatable() || hasUnrecordedAttempt)) {
             return Optional.empty();
         }
         // An exemption would also cover a delayed copy of an unrecorded attempt.
@@ -143,7 +146,10 @@ public final class RunOutcome {
                 .build());
     }
 
-    public synchronized Response classifyStep(Response response) {
+    public synchronized Response classifyStep(Response response, String owner) {
+        if (isReplacedOwner(response, owner)) {
+            return OutcomeClassifier.reportUncertain(response.getFailure());
+        }
         return statesOutcome(response) ? response : coverUncertainAttempt(response);
     }
 
@@ -174,6 +180,11 @@ public final class RunOutcome {
     public synchronized Failure classifyEnd(Failure failure) {
         return (mayHaveEffect() ? OutcomeClassifier.reportUncertain(failure) : OutcomeClassifier.reportRefused(failure))
                 .getFailure();
+    }
+
+    /** A resolve would cancel the saved id for good, although the owner that resumed the transaction needs it. */
+    private boolean isReplacedOwner(Response response, String owner) {
+        return isIdSaved && !hasKey && !owner.isEmpty() && Failures.hasCode(response, FailureCode.TRANSACTION_FENCED);
     }
 
     /** Another fence for a superseded run could stop the run that replaces it. */
