@@ -28,6 +28,7 @@ public final class Checker {
         for (List<RecordedCall> calls : callsByDatabase.values()) {
             DatabaseHistory database = DatabaseHistory.reconstructFrom(context, calls);
             OutcomeCheck.checkOutcomes(database);
+            UndoneCheck.checkUndoneFlags(database);
             RefusalCheck.checkRefusals(database);
             stalePositionCalls.addAll(UncertaintyCheck.checkUncertainOutcomes(database));
             TransactionCheck.checkTransactions(database);

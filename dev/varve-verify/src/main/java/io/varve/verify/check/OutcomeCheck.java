@@ -7,6 +7,9 @@ import static io.varve.verify.check.Violation.Kind.STALE_READ;
 import static io.varve.verify.check.Violation.Kind.UNJUSTIFIED_UNCERTAIN;
 import static io.varve.verify.check.Violation.Kind.WRONG_IDENTITY;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.varve.client.Outcome;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.verify.history.CallResult.ErrorClass;
 import io.varve.verify.history.CallResult.LedgerState;
@@ -24,11 +27,15 @@ final class OutcomeCheck {
     private final RunContext context;
     private final VersionLog log;
     private final Timeline timeline;
+    private final ListMultimap<String, RecordedCall> mutationsByKey = ArrayListMultimap.create();
 
     private OutcomeCheck(DatabaseHistory database) {
         context = database.context();
         log = database.log();
         timeline = database.timeline();
+        database.calls().stream()
+                .filter(call -> call.call().isMutation() && !call.call().key().isEmpty())
+                .forEach(call -> mutationsByKey.put(call.call().key(), call));
     }
 
     static void checkOutcomes(DatabaseHistory database) {
@@ -94,16 +101,16 @@ final class OutcomeCheck {
     }
 
     /**
-     * After {@code call} was told that the job failed, no call that had ended before it may commit the job, and neither may
-     * another owner's run that had begun (R10).
+     * After {@code call} was told that the job failed, no call that had begun before it may commit the job, and neither may
+     * another owner's run (R10).
      */
     private void checkFence(RecordedCall call, String key) {
         ObservedVersion version = log.versionsByKey.get(key);
         if (version == null) {
             return;
         }
-        boolean hadEnded = version.writer != null && version.writer.hasEndedBefore(call, context);
-        if (hadEnded || wasVisibleBefore(version, call)) {
+        boolean hadBegun = version.writer != null && version.writer.hasBegunBefore(call, context);
+        if (hadBegun || wasVisibleBefore(version, call)) {
             context.reportViolation(
                     REJECTED_BUT_APPLIED, "An earlier call committed a job that was reported as failed", call, version);
         }
@@ -111,7 +118,7 @@ final class OutcomeCheck {
         RecordedCall start = log.runStartsByOwner.get(owner);
         if (start != null
                 && !owner.equals(call.call().owner())
-                && context.isBefore(start.completeNanos(), call.invokeNanos())) {
+                && context.isBefore(start.invokeNanos(), call.invokeNanos())) {
             context.reportViolation(
                     REJECTED_BUT_APPLIED,
                     "A run that had begun committed a job that was reported as failed",
@@ -194,8 +201,27 @@ final class OutcomeCheck {
                             versionOfTransaction);
                 } else if (lookUp.resolve()) {
                     checkFence(call, lookUp.key());
+                } else if (state.state() == Outcome.State.CANCELLED
+                        && lookUp.requestId().isEmpty()) {
+                    checkCancelledKey(call, lookUp.key());
                 }
             }
+        }
+    }
+
+    /** Some call must have fenced the key before the run began that committed it. */
+    private void checkCancelledKey(RecordedCall lookUp, String key) {
+        ObservedVersion version = log.versionsByKey.get(key);
+        RecordedCall start = version == null || version.writer == null
+                ? null
+                : log.runStartsByOwner.get(version.writer.write.owner());
+        if (start != null
+                && !start.isResume()
+                && mutationsByKey.get(key).stream()
+                        .noneMatch(other -> !other.equals(start)
+                                && !context.isBefore(start.completeNanos(), other.invokeNanos()))) {
+            context.reportViolation(
+                    REJECTED_BUT_APPLIED, "A run that had begun committed a cancelled key", lookUp, start);
         }
     }
 

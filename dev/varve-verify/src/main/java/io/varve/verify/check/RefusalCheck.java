@@ -55,12 +55,19 @@ final class RefusalCheck {
         return switch (refusal.code()) {
             case DATABASE_EXISTS -> sent.write instanceof ClientCall.Create && minVersion <= maxVersion;
             case DATABASE_NOT_FOUND -> timeline.mayBeAbsent(sent.getFirstInvokeNanos(), endNanos);
-            case VERSION_CONFLICT ->
+            case INVALID_ARGUMENT ->
                 sent.write instanceof CommitEdits commit
-                        && currentVersion != null
-                        && minVersion <= currentVersion
-                        && currentVersion <= maxVersion
-                        && model.mayConflict(commit, currentVersion);
+                        && commit.edits().stream()
+                                .anyMatch(edit ->
+                                        edit.drop() && !edit.addedHashes().isEmpty());
+            case VERSION_CONFLICT ->
+                sent.write instanceof ClientCall.Drop
+                        ? timeline.mayBeAbsent(sent.getFirstInvokeNanos(), endNanos)
+                        : sent.write instanceof CommitEdits commit
+                                && currentVersion != null
+                                && minVersion <= currentVersion
+                                && currentVersion <= maxVersion
+                                && model.mayConflict(commit, currentVersion);
             case TABLE_NOT_FOUND, BLOCK_NOT_FOUND ->
                 sent.write instanceof CommitEdits commit
                         && LongStream.rangeClosed(minVersion, maxVersion)

@@ -46,6 +46,11 @@ final class SentWrite {
                         || (write.key().isEmpty() && write.transactionId().isEmpty()));
     }
 
+    /** Whether every call of this write began before {@code other}. */
+    boolean hasBegunBefore(RecordedCall other, RunContext context) {
+        return calls.stream().allMatch(call -> context.isBefore(call.invokeNanos(), other.invokeNanos()));
+    }
+
     /** Whether every call of this write had returned, or its process had died, before {@code other} began. */
     boolean hasEndedBefore(RecordedCall other, RunContext context) {
         return calls.stream().allMatch(call -> context.isBefore(context.getEndNanos(call), other.invokeNanos()));

@@ -115,7 +115,15 @@ final class Timeline {
             }
         }
         long unacknowledgedCount = 0;
+        List<SentWrite> candidates = undecidedDrops;
         for (long version = 0; version <= observed.getMaximum(); version++) {
+            SentWrite writer = log.findWriter(version);
+            if (writer != null && writer.write instanceof ClientCall.Create) {
+                // An abandoned drop cannot remove a later database (R19).
+                candidates = candidates.stream()
+                        .filter(drop -> !drop.hasEndedBefore(writer.calls.get(0), context))
+                        .toList();
+            }
             SentWrite next = log.findWriter(version + 1);
             boolean isLast = version == observed.getMaximum();
             boolean isDropped = isLast ? isFinallyAbsent : next != null && next.write instanceof ClientCall.Create;
@@ -125,7 +133,7 @@ final class Timeline {
                     context.reportViolation(
                             LOST_COMMIT, "An acknowledged drop had no effect", describeVersion(version));
                 }
-            } else if (isDropped && ++unacknowledgedCount > undecidedDrops.size()) {
+            } else if (isDropped && (++unacknowledgedCount > undecidedDrops.size() || candidates.isEmpty())) {
                 context.reportViolation(
                         LOST_COMMIT, "The database disappeared without a drop", describeVersion(version));
             } else if ((isDropped || isUnknown) && !undecidedDrops.isEmpty()) {

@@ -48,7 +48,7 @@ final class VersionLog {
             } else if (call.result() instanceof CallResult.VersionList list) {
                 list.versions().forEach(entry -> addManifest(call, entry));
             } else if (call.result() instanceof CallResult.TransactionState state
-                    && !call.call().key().isEmpty()) {
+                    && (!call.call().key().isEmpty() || call.isResume())) {
                 runStartsByOwner.putIfAbsent(state.owner(), call);
             }
         }

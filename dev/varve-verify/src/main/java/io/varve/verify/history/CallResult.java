@@ -17,8 +17,19 @@ public sealed interface CallResult {
             String requestId,
             boolean replayed,
             long firstBlockId,
-            int addedBlockCount)
-            implements CallResult {}
+            int addedBlockCount,
+            boolean undone)
+            implements CallResult {
+        public Receipt(
+                long version,
+                long commitTimeMillis,
+                String requestId,
+                boolean replayed,
+                long firstBlockId,
+                int addedBlockCount) {
+            this(version, commitTimeMillis, requestId, replayed, firstBlockId, addedBlockCount, false);
+        }
+    }
 
     /** The result of a lookup. {@code result} is the recorded receipt or refusal, if there is one. */
     record LedgerState(Outcome.State state, @Nullable CallResult result) implements CallResult {}

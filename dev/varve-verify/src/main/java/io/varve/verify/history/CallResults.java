@@ -27,7 +27,8 @@ public final class CallResults {
                 result.requestId(),
                 result.replayed(),
                 result.firstBlockId(),
-                result.addedBlockCount());
+                result.addedBlockCount(),
+                result.undone());
     }
 
     public static CallResult convertOutcome(Outcome outcome) {

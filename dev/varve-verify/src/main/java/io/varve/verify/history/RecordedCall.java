@@ -29,6 +29,11 @@ public record RecordedCall(
                 && Failures.isConflict(thrown.code());
     }
 
+    /** A resume adopts the key of its transaction, even if the call names none. */
+    public boolean isResume() {
+        return call instanceof ClientCall.TransactionCall step && step.step() == ClientCall.TransactionStep.RESUME;
+    }
+
     public boolean hasError(FailureCode code) {
         return result instanceof CallResult.Thrown thrown && thrown.code() == code;
     }

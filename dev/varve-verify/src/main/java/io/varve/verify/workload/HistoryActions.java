@@ -11,6 +11,7 @@ import io.varve.verify.history.ClientCall.TagCall;
 import io.varve.verify.history.ClientCall.TagStep;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -78,7 +79,16 @@ final class HistoryActions {
         if (remainingCount == 0) {
             return CompletableFuture.allOf();
         }
-        return tenant.recordCall(new ClientCall.PollFeed(afterVersion), feed::pollAsync, CallResults::convertVersions)
+        return tenant.recordCall(
+                        new ClientCall.PollFeed(afterVersion),
+                        () -> tenant.random.nextInt(4) == 0
+                                ? tenant.worker
+                                        .cancelSoon(feed.pollAsync())
+                                        .exceptionallyCompose(error -> error instanceof CancellationException
+                                                ? feed.pollAsync()
+                                                : CompletableFuture.failedFuture(error))
+                                : feed.pollAsync(),
+                        CallResults::convertVersions)
                 .thenCompose(versions -> pollFeed(
                         tenant, feed, afterVersion + versions.map(List::size).orElse(0), remainingCount - 1));
     }

@@ -35,6 +35,19 @@ final class ImportActions {
         });
     }
 
+    /** Gives up on a commit, and looks up the key while that commit or a later one can still apply. */
+    static CompletableFuture<?> abandonCommit(Tenant tenant) {
+        return beginAndStage(
+                tenant,
+                owner -> (tenant.random.nextBoolean()
+                                ? owner.cancelAndSendInvalidCommit()
+                                : owner.commitImport(Long.MAX_VALUE))
+                        .thenCompose(unused -> owner.lookUpKey(/* resolve= */ false))
+                        .thenCompose(unused -> owner.hasFailedCommit()
+                                ? CompletableFuture.allOf(owner.commitImport(null))
+                                : CompletableFuture.allOf()));
+    }
+
     /** Replaces blocks by staged blocks, as a large delete or compaction does, and aborts if the commit fails. */
     static CompletableFuture<?> rewriteBlocks(Tenant tenant) {
         return rewriteBlocks(

@@ -1,6 +1,8 @@
 package io.varve.verify.workload;
 
+import io.varve.client.Job;
 import io.varve.protocol.RequestId;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,26 @@ final class RetryActions {
             CommitActions.addPrecondition(tenant, plan);
         }
         return random.nextInt(4) == 0 ? saveAndSend(tenant, plan) : sendOrLookUp(tenant, plan);
+    }
+
+    /** Runs a job whose steps wait before they send anything, while this worker or another resolves its key. */
+    static CompletableFuture<?> runSlowJob(Tenant tenant) {
+        long slot = selectSlot(tenant);
+        String key = "slow-job-" + slot;
+        CommitPlan plan = CommitActions.createPlan(tenant)
+                .addRandomBlocks(deriveRandom(tenant, slot, 3))
+                .setKey(key);
+        return tenant.worker.runRace(
+                () -> tenant.sendWrite(plan.toCall(), () -> {
+                    Job job = tenant.database.newJob(key, null);
+                    return job.runStepsAsync(() -> tenant.worker
+                            .delayRandomly(Duration.ofMillis(SLOT_MILLIS))
+                            .thenCompose(unused ->
+                                    plan.copyTo(job.getDatabase().newCommit()).commitAsync()));
+                }),
+                () -> tenant.random.nextBoolean()
+                        ? tenant.lookUpOutcome(plan.getIdentity(), true)
+                        : CompletableFuture.allOf());
     }
 
     static CompletableFuture<?> sendSavedRequest(Tenant tenant) {

@@ -24,11 +24,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,15 +177,35 @@ final class StagedImport {
         });
     }
 
+    boolean hasFailedCommit() {
+        return commitError != null;
+    }
+
     boolean hasConflict() {
         return commitError instanceof RejectedException error && Failures.isConflict(error.getCode());
     }
 
     /** Resolves the job's key, as an operator does who takes this run for dead. */
     CompletableFuture<?> resolveKey() {
+        return lookUpKey(/* resolve= */ true);
+    }
+
+    CompletableFuture<?> lookUpKey(boolean resolve) {
         return key.isEmpty()
                 ? CompletableFuture.allOf()
-                : tenant.lookUpOutcome(RequestIdentity.ofIdempotencyKey(key), true);
+                : tenant.lookUpOutcome(RequestIdentity.ofIdempotencyKey(key), resolve);
+    }
+
+    /** Cancels a commit, which may still arrive, and then sends an invalid one, which drops a table with staged blocks. */
+    CompletableFuture<?> cancelAndSendInvalidCommit() {
+        List<ClientCall.TableEdit> edits = listStagedEdits();
+        List<ClientCall.TableEdit> drops = edits.stream()
+                .map(edit -> new ClientCall.TableEdit(edit.table(), edit.addedHashes(), List.of(), false, true))
+                .toList();
+        return commitEdits(edits, List.of(), null, tenant.worker::cancelSoon)
+                .thenCompose(result -> result.isPresent()
+                        ? CompletableFuture.completedFuture(result)
+                        : commitEdits(drops, List.of(), null));
     }
 
     /** Commits the staged blocks, and removes {@code removedBlockIds} from the listed table, which must have staged blocks. */
@@ -220,9 +242,18 @@ final class StagedImport {
 
     private CompletableFuture<Optional<CommitResult>> commitEdits(
             List<ClientCall.TableEdit> edits, List<ClientCall.OffsetEdit> offsets, @Nullable Long expectedVersion) {
+        return commitEdits(edits, offsets, expectedVersion, UnaryOperator.identity());
+    }
+
+    private CompletableFuture<Optional<CommitResult>> commitEdits(
+            List<ClientCall.TableEdit> edits,
+            List<ClientCall.OffsetEdit> offsets,
+            @Nullable Long expectedVersion,
+            UnaryOperator<CompletableFuture<CommitResult>> canceller) {
         String label = tenant.worker.generateLabel();
         CommitBuilder builder = transaction.newCommit().message(label);
         edits.forEach(edit -> CommitPlan.copyRewrite(edit, builder));
+        edits.stream().filter(ClientCall.TableEdit::drop).forEach(edit -> builder.dropTable(edit.table()));
         CommitPlan.copyOffsets(offsets, builder);
         ClientCall.Precondition precondition = null;
         if (expectedVersion != null) {
@@ -232,7 +263,8 @@ final class StagedImport {
         return tenant.sendWrite(
                 new ClientCall.CommitEdits(
                         label, "", key, edits, precondition, getId(), transaction.getOwner(), jobArguments, offsets),
-                () -> builder.commitAsync()
+                () -> canceller
+                        .apply(builder.commitAsync())
                         .whenComplete(
                                 (result, error) -> commitError = error == null ? null : Futures.unwrapCause(error)));
     }
@@ -253,7 +285,11 @@ final class StagedImport {
                                 opened.getBaseVersion(),
                                 lease.toMillis(),
                                 null))
-                .thenApply(result -> result.map(opened -> new StagedImport(tenant, opened, lease, call.key())));
+                .thenApply(result -> result.map(opened -> new StagedImport(
+                        tenant,
+                        opened,
+                        lease,
+                        Objects.toString(opened.getIdentity().idempotencyKey(), ""))));
     }
 
     private <T> CompletableFuture<Optional<T>> recordStep(

@@ -59,6 +59,12 @@ final class Worker {
                 delayRandomly(MAX_RACE_DELAY).thenCompose(unused -> second.get()));
     }
 
+    /** Returns {@code call}, and cancels it within about one store write. */
+    <T> CompletableFuture<T> cancelSoon(CompletableFuture<T> call) {
+        loop.schedule(random.nextLong(MAX_RACE_DELAY.toNanos() >> random.nextInt(8)), () -> call.cancel(true));
+        return call;
+    }
+
     void saveRequest(Supplier<CompletableFuture<?>> resend) {
         int index = Long.numberOfTrailingZeros(++savedCount);
         if (index == savedRequests.size()) {

@@ -44,6 +44,30 @@ class OutcomeCheckTest {
     }
 
     @Test
+    void detectsCommitOfCallThatBeganBeforeResolve() {
+        CommitEdits commit = newCommit("b", "job", null);
+        long call = history.invokeCall(commit);
+        history.addCall(new LookUp(true, "", "job"), new LedgerState(Outcome.State.CANCELLED, null));
+        history.completeCall(call, newReceipt(history.applyWrite(commit), "b", false));
+        assertThat(history.findViolations()).containsExactly(Violation.Kind.REJECTED_BUT_APPLIED);
+    }
+
+    @Test
+    void detectsUndoneFlagWithoutCause() {
+        history.addCall(newCommit("a"), new Receipt(1, 0, getId("a"), true, 1, 1, true));
+        assertThat(history.findViolations()).containsExactly(Violation.Kind.CHANGED_RESULT);
+    }
+
+    @Test
+    void detectsAbandonedDropOfLaterDatabase() {
+        history.addCall(new Drop(getId("abandoned")), HistoryBuilder.newUncertainty(FailureCode.TIMEOUT));
+        history.addCall(new Drop(getId("drop")), new Receipt(1, 0, getId("drop"), false, 0, 0));
+        history.addCreate(2);
+        history.addCreate(3);
+        assertThat(history.findViolations()).contains(Violation.Kind.LOST_COMMIT);
+    }
+
+    @Test
     void acceptsAndCountsReplaysConflictsAndOpenCalls() {
         history.addCall(newCommit("a"), newReceipt(1, "a", true));
         history.addCall(newCommit("b", "", AT_VERSION_0), newConflict(1));

@@ -1,0 +1,26 @@
+# Two workers of one key can supersede each other without end
+
+Known from [jobs](jobs.md). It is still open.
+
+## Symptom
+
+Two workers run one job, and each run begins before the other's ends. After one failure, each worker finds its run superseded, resolves the key,
+and so stops the other. None of twenty runs committed in virtual time.
+
+## Cause
+
+A resolve is final: if it says cancelled, no run that has begun may commit. It cannot answer at once and also spare the other run.
+
+## Alternatives
+
+None of these was built.
+
+- Answering a superseded run from the existing fence lets the other run commit after "cancelled". That trades a delay for an untrue outcome.
+- Letting the resolve wait for the other run keeps it true. But the leader does not know of a run without a transaction, and a dead worker would delay
+  the resolve for its whole lease.
+
+A superseded run has no effect and needs no resolve, and its error now says to run the job again without one. The next run then commits.
+
+## Tests
+
+`OverlappingWorkersTest`. The case with resolves is expected to fail.
