@@ -21,6 +21,8 @@ No numbered rule changes: a dropped update is a lost one, and an eviction is the
 - Releasing a replay made it look incomplete, so each ran twice. `SizeAndAgeTest` showed the extra round trip.
 - A speculative index read whose request had ended got no memory, and repeated its attempt without a pause. `ErasureTest` hung.
 
+The same heap also opened what 0.3.0 had left with 6 shards on three nodes, and with 256 shards on one.
+
 **Tests.** `NodeMemoryTest`, `MemoryQueueTest`.
 
 **Cost.** A node holds about a quarter of the earlier records before it sheds: 10,400 commits of 16 KiB during the fault, against 46,000 before the crash. A standby that has dropped updates takes over from the store.
