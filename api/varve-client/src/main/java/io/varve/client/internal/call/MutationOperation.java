@@ -114,9 +114,7 @@ public final class MutationOperation implements Operation, Waiter {
 
     private void handleLogPosition(Response position, RunOrigin origin) {
         if (position.hasFailure()) {
-            handleResponse(
-                    Failures.newResponse(position.getFailure().toBuilder().setOutcomeClass(OutcomeClass.NOT_ADMITTED)),
-                    Attempts.NONE);
+            handleResponse(OutcomeClassifier.reportUnsent(position.getFailure()), Attempts.NONE);
             return;
         }
         Request.Builder positioned =

@@ -159,6 +159,11 @@ public final class OutcomeClassifier {
         return Failures.newResponse(reclassifyFailure(failure, OutcomeClass.UNCERTAIN));
     }
 
+    /** Reports the {@code failure} of a read that precedes the first attempt of a mutation. */
+    public static Response reportUnsent(Failure failure) {
+        return Failures.newResponse(reclassifyFailure(failure, OutcomeClass.NOT_ADMITTED));
+    }
+
     static Response reportRefused(Failure failure) {
         return Failures.newResponse(reclassifyFailure(failure, OutcomeClass.REFUSED));
     }
