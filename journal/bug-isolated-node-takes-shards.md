@@ -1,0 +1,27 @@
+# A node with refused connections took the shards of the majority
+
+Found by an independent test that records histories.
+
+## Symptom
+
+One node behind a rejecting firewall took 166 to 204 of 256 shards, and kept them. Conversely, the shards of a standby that was killed during its takeover had no leader for 8 s.
+
+## Cause
+
+A refused connection counted as proof of an exit. Where a majority was required, it had to answer within the probe round, which a refusal ends in a millisecond.
+
+## Fix
+
+The first connection failure now pings all targets, and their answers count from then on. A refusal needs half of the members, or a majority less one late member. Without that, the node waits until none of the suspected nodes' records has changed for about one interval.
+
+The first version failed `StandbyTest.newStandbyIsReadyForSecondFailure` with 4 s, because the survivor of two successive kills was a minority. A member whose exit a majority has confirmed now counts for no side.
+
+`slowWitnessDoesNotDelayTakeoverFromKilledLeader` runs for 100 ms again. It passed with that limit before this change too.
+
+## Test
+
+`FailureDetectionTest`. All eight cases of refused connections and of a killed standby failed before.
+
+## Cost
+
+If most nodes are killed at once, the others take over after about 4 s instead of at once, in virtual time. A node of three that one peer refuses while the other is silent can still take the first one's shards.

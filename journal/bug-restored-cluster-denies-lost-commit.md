@@ -1,0 +1,27 @@
+# A restored database trusted its source's ids and positions
+
+The manual admitted both, and an independent test of the operator's tools showed them.
+
+## Symptom
+
+`resolve` reported a lost commit as cancelled if its id came from a clock that was ahead. A keyed re-send without an id committed after its key was resolved.
+
+## Cause
+
+Neither an id nor a log position names its cluster.
+
+## Fix
+
+`resolve` of an unknown id is uncertain if the id's time is less than five minutes after the restore. A re-send still runs, once. A greater lead remains open. Ids are made without a cluster, so the only complete fix is the suggested refusal of ids from the future, which would stop every commit of a client with such a clock.
+
+For one ledger retention after a restore, a keyed request without an id passes a fence only with the fence's own position. A position of the source that happens to equal it remains undetected. Tagging positions with the cluster would close that, but released nodes compare them as numbers.
+
+Both changes only turn an answer into an uncertain one, so they weaken neither R8 nor R10.
+
+## Test
+
+`RestoredOutcomeTest`. Two cases failed before, and the one with six minutes is expected to fail.
+
+## Cost
+
+In those five minutes, only a re-send settles a request that never arrived. An HTTP worker needs a request id to rerun a fenced job after a restore, so the example worker now sends one.
