@@ -14,6 +14,7 @@ import random
 import ssl
 import sys
 import time
+import uuid
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -29,6 +30,7 @@ TRANSIENT_CODES = {
     "STORE_UNAVAILABLE",
     "TIMEOUT",
     "UNREACHABLE",
+    "WRONG_CLUSTER",
 }
 
 
@@ -56,10 +58,18 @@ class AlreadyCommittedError(JobError):
     exit_code = 5
 
 
+def generate_request_id() -> str:
+    """Returns a version 7 UUID."""
+    random_bits = uuid.uuid4().int & ((1 << 76) - 1)
+    return str(uuid.UUID(int=(time.time_ns() // 1_000_000) << 80 | 7 << 76 | random_bits))
+
+
 class Client:
     def __init__(self, urls: list[str], timeout_seconds: float) -> None:
         self._urls = [urlsplit(url) for url in urls]
         self._timeout_seconds = timeout_seconds
+        # The cluster and the store that answered first. No other may execute a later request.
+        self._receiver: Json = {}
         self._token_file = os.environ.get("VARVE_TOKEN_FILE")
         self._tls = ssl.create_default_context(cafile=os.environ.get("VARVE_CACERT"))
         # A token must not travel in clear text.
@@ -79,6 +89,7 @@ class Client:
         block = {"uncompressed_data": base64.b64encode(content).decode()}
         request: Json = {
             **job,
+            "request_id": generate_request_id(),
             "log_position": position["log_status"]["log_position"],
             "changes": [{"table": table, "added_blocks": [block]}],
         }
@@ -107,11 +118,13 @@ class Client:
 
     def _send_request(self, operation: str, request: Json) -> Json:
         """Sends identical bytes to each node in turn, until a final response or the timeout."""
-        body = json.dumps(request).encode()
+        body = json.dumps({**request, "receiver": self._receiver}).encode()
         deadline = time.monotonic() + self._timeout_seconds
         backoff_seconds = 0.01
         while True:
             response = self._send_attempt(operation, body)
+            if "responder" in response and not self._receiver:
+                self._receiver = {**response["responder"], "node_id": ""}
             failure = response.get("failure", {})
             if failure.get("code") not in TRANSIENT_CODES or time.monotonic() >= deadline:
                 return response
