@@ -9,7 +9,9 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
+import io.varve.engine.state.RestoreTimes;
 import io.varve.engine.state.ResultRecords;
+import io.varve.engine.state.ShardCounter;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
@@ -152,9 +154,18 @@ public final class Deduplicator {
                 .build();
     }
 
-    /** A position that this log has not reached is from the source of a restored database, so its run precedes any fence here. */
+    /**
+     * A position from the source of a restored database says nothing about a fence here. One that this log has not reached is
+     * certainly the source's. Without a request id, which dates the run, any but the fence's own may be, for one ledger retention.
+     */
     private static boolean isFencedInAnotherLog(Decision decision, KeyEntry entry, Request request) {
-        return entry.getFencePosition() > 0 && request.getLogPosition() >= decision.getLogPosition();
+        IndexView view = decision.getView();
+        return entry.getFencePosition() > 0
+                && (request.getLogPosition() >= decision.getLogPosition()
+                        || (request.getRequestId().isEmpty()
+                                && request.getLogPosition() > entry.getFencePosition()
+                                && RestoreTimes.getLatestHorizon(view, request.getDatabase())
+                                        > ShardCounter.LEDGER_HORIZON.get(view)));
     }
 
     private static String getOwner(Request request) {

@@ -71,6 +71,10 @@ public final class Outcomes {
         if (report.getState() == State.COMMITTED) {
             return describeOutcome(view, request, records, report);
         }
+        RequestId unusedId = records.unusedId();
+        if (unusedId != null && records.key().isEmpty()) {
+            RequestLedger.requireWellAfterRestore(view, request.getDatabase(), unusedId);
+        }
         if (!records.key().isEmpty()) {
             String owner = request.getResolve().getExemptOwner();
             String exemptOwner = IdempotencyKeys.isSuperseded(records.keyEntry(), request, owner) ? "" : owner;

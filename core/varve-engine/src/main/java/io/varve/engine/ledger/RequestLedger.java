@@ -14,6 +14,7 @@ import io.varve.engine.state.RestoreTimes;
 import io.varve.engine.state.ResultRecords;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateFamily;
+import io.varve.engine.state.WallTime;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.FailureCode;
@@ -111,6 +112,14 @@ public final class RequestLedger {
                 FailureCode.LEDGER_EXPIRED,
                 "Request " + id + " may have been issued before database '" + database
                         + "' was restored from a backup that does not hold its outcome");
+    }
+
+    /** Like {@link #requireAfterRestore}, but allows for an id from an unknown clock that was ahead. */
+    static void requireWellAfterRestore(IndexView view, String database, RequestId id) {
+        long horizon = RestoreTimes.getLatestHorizon(view, database);
+        if (horizon > 0 && id.getIssueTimeMillis() < horizon + WallTime.MAX_SKEW.toMillis()) {
+            throw newRestoredException(database, id);
+        }
     }
 
     /** Fails with {@code LEDGER_EXPIRED} if {@code id} is below the horizon (R8). */

@@ -31,12 +31,19 @@ public final class RestoreTimes {
         long issueTimeMillis = clock.estimateIssueMillis(id);
         return clock.precedesCluster(id)
                 || (issueTimeMillis < ShardCounter.RESTORE_HORIZON.get(view)
-                        && issueTimeMillis < Math.max(getHorizon(view, ALL_DATABASES), getHorizon(view, database)));
+                        && issueTimeMillis < getLatestHorizon(view, database));
     }
 
     /** Like {@link #precedesRestore}, but only for a restore of {@code database} alone. */
     public static boolean precedesImport(IndexView view, String database, RequestId id, CallerClock clock) {
         return precedesRestore(view, database, id, clock) && clock.estimateIssueMillis(id) < getHorizon(view, database);
+    }
+
+    /** Returns the first issue time after the last restore of {@code database} or its cluster, or 0 if there was none. */
+    public static long getLatestHorizon(IndexView view, String database) {
+        return ShardCounter.RESTORE_HORIZON.get(view) == 0
+                ? 0
+                : Math.max(getHorizon(view, ALL_DATABASES), getHorizon(view, database));
     }
 
     private static long getHorizon(IndexView view, String database) {

@@ -1,0 +1,62 @@
+package io.varve.engine.shard;
+
+import static io.varve.engine.shard.ShardFixture.DATABASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** R8, R10: request ids and log positions that reach a restored database from its source. */
+class RestoredOutcomeTest extends BackupTestBase {
+    @Test
+    void resolveDoesNotDenyLostCommitOfClockThatWasAhead() {
+        verifyUncertainResolve(Duration.ofMinutes(1));
+    }
+
+    @Test
+    @ExpectedToFail("An id that was over five minutes ahead cannot be told from a new one after its issue time")
+    void resolveDoesNotDenyLostCommitOfClockThatWasFarAhead() {
+        verifyUncertainResolve(Duration.ofMinutes(6));
+    }
+
+    @Test
+    void fenceSupersedesPositionOfSourceAfterLogHasPassedIt() {
+        createBackup(DATABASE);
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        Request.Builder run =
+                fixture.newCommit("job").setDatabase("copy").clearRequestId().setIdempotencyKey("job");
+        long fencePosition = leader.execute(run.clone().setResolve(Resolve.getDefaultInstance()))
+                .getOutcome()
+                .getLogPosition();
+        for (int index = 0; index < 10; index++) {
+            leader.execute(fixture.newCommit("later"));
+        }
+
+        assertThat(leader.execute(run.setLogPosition(fencePosition + 5))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.SUPERSEDED);
+        assertThat(leader.execute(run.setLogPosition(fencePosition)).hasReceipt())
+                .isTrue();
+    }
+
+    private void verifyUncertainResolve(Duration lead) {
+        createBackup(DATABASE);
+        RequestId id = RequestId.generate(
+                fixture.environment.currentTimeMillis() + lead.toMillis(), fixture.environment.getRandom());
+        Request.Builder lost = fixture.newCommit("lost").setRequestId(id.toString());
+        leader.execute(lost);
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        fixture.environment.runFor(lead);
+
+        Response response = leader.execute(lost.setDatabase("copy").setResolve(Resolve.getDefaultInstance()));
+
+        assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.LEDGER_EXPIRED);
+    }
+}
