@@ -12,7 +12,7 @@ The export filtered only blocks by the first version.
 
 ## Fix
 
-It filters every family, in a switch that fails for an unknown one. That includes the predecessor's idempotency keys, which never expire and so were in every backup.
+It filters every family, in a switch that fails for an unknown one. The predecessor's idempotency keys never expire, and so were in every backup. Omitting them was wrong: an independent review showed that its job then applied again, to the restored successor. They are exported as SHA-256 hashes, with only their receipts.
 
 ## Test
 
@@ -20,4 +20,4 @@ It filters every family, in a switch that fails for an unknown one. That include
 
 ## Cost
 
-A database that is restored under a new name, or into another cluster, does not know its predecessor's keys.
+A new key costs a second lookup in a database whose name was used before.

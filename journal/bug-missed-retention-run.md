@@ -14,6 +14,8 @@ Each database is due at one time of day, and a new leader looked back ten minute
 
 A leader's first pass also expires each database whose oldest version is overdue by a whole period. Looking back a day was rejected: each takeover would start an erasure for every database.
 
+The finder's script still fails, and must: it sets the clock of a node on `file://` 31 days ahead, which that node cannot tell from a wrong clock. On such a store, only the time with a leader counts as age.
+
 ## Test
 
 `PolicyTest.makesUpExpiriesThatWereDueWithoutALeader`, which failed without the fix.

@@ -16,7 +16,7 @@ The marker was empty, and only its presence on a single server was checked, by t
 
 The marker keeps its key, because 0.3.0 would take a new key for a misplaced one. Stores without identified markers are checked by a sample of Varve's own prefixes, and for an empty server. Until the first write of 0.4.0, a server of another old store with the same index and count still passes that check; its objects then fail by their cluster id.
 
-The check runs once for each process, so it does not cover a server that is replaced under a running one.
+The first version had no generation. An independent review showed that it accepted the outdated original of a server that had been moved. Now each writing process raises the generation on all servers.
 
 ## Test
 

@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,12 @@ public final class PartitionedObjectStore implements InspectableStore {
     /** Temporary keys, whose absence proves nothing. They need no verified layout, so a check of a store leaves no marker. */
     private static final String PROBE_PREFIX = "probe/";
 
+    /** A single server has no marker, so this immutable object identifies it. */
+    private static final String CLUSTER_KEY = "cluster";
+
+    private final List<ObjectStore> servers;
     private final List<ObjectStore> partitions;
+    private final AtomicReference<@Nullable String> clusterToken = new AtomicReference<>();
     private final Precondition verification;
     private final Precondition marking;
 
@@ -26,16 +34,33 @@ public final class PartitionedObjectStore implements InspectableStore {
         if (partitions.isEmpty()) {
             throw new IllegalArgumentException("A partitioned store needs at least one partition");
         }
-        this.partitions = List.copyOf(partitions);
+        servers = List.copyOf(partitions);
+        IntFunction<CompletableFuture<?>> check;
         if (partitions.size() == 1) {
             ObjectStore server = partitions.get(0);
             verification = new Precondition(() -> checkNotPartition(server));
             marking = verification;
+            check = index -> checkClusterObject(server, clusterToken.get());
         } else {
-            PartitionLayout layout = new PartitionLayout(this.partitions);
+            PartitionLayout layout = new PartitionLayout(servers);
             verification = new Precondition(layout::verifyPartitions);
             marking = new Precondition(layout::markPartitions);
+            check = layout::checkServer;
         }
+        this.partitions = IntStream.range(0, servers.size())
+                .<ObjectStore>mapToObj(
+                        index -> new VerifiedServer(servers.get(index), () -> check.apply(index), System::nanoTime))
+                .toList();
+    }
+
+    private static CompletableFuture<Void> checkClusterObject(ObjectStore server, @Nullable String expected) {
+        return expected == null
+                ? CompletableFuture.allOf()
+                : server.get(CLUSTER_KEY, ByteRange.all()).thenAccept(stored -> {
+                    if (stored.isEmpty() || !stored.get().token().equals(expected)) {
+                        throw new VerifiedServer.ReplacedServerException(CLUSTER_KEY);
+                    }
+                });
     }
 
     /** Fails with {@link StorageException} if {@code store} is one server of a partitioned store, or cannot be read. */
@@ -78,7 +103,14 @@ public final class PartitionedObjectStore implements InspectableStore {
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
         StoreKeys.checkKey(key);
-        return verification.runRequest(key, () -> getPartition(key).get(key, range));
+        CompletableFuture<Optional<StoredObject>> result =
+                verification.runRequest(key, () -> getPartition(key).get(key, range));
+        return key.equals(CLUSTER_KEY) && range instanceof ByteRange.All
+                ? result.thenApply(stored -> {
+                    stored.ifPresent(object -> clusterToken.compareAndSet(null, object.token()));
+                    return stored;
+                })
+                : result;
     }
 
     private CompletableFuture<ListPage> listPartition(int index, String prefix, @Nullable String continuation) {
@@ -175,7 +207,7 @@ public final class PartitionedObjectStore implements InspectableStore {
     @Override
     public CompletableFuture<List<StoreFinding>> inspectSettings() {
         CompletableFuture<List<StoreFinding>> findings = CompletableFuture.completedFuture(List.of());
-        for (ObjectStore partition : partitions) {
+        for (ObjectStore partition : servers) {
             if (partition instanceof InspectableStore inspectable) {
                 findings = findings.thenCombine(
                         inspectable.inspectSettings(),

@@ -141,4 +141,63 @@ class PartitionLayoutTest {
                             assertThat(Listings.listKeys(partition)).isEmpty());
         }
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusesAServerThatWasReplacedByItsCopy(int index) {
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        ObjectStore original = servers.get(index);
+        ObjectStore copy = new MemoryObjectStore();
+        Listings.listKeys(original)
+                .forEach(key -> copy.putIfAbsent(
+                        key,
+                        original.get(key, ByteRange.all()).join().orElseThrow().bytes()));
+        List<ObjectStore> movedServers = new ArrayList<>(servers);
+        movedServers.set(index, copy);
+        createObjects(new PartitionedObjectStore(movedServers), "shards/");
+
+        assertEveryOperationFails(servers.toArray(ObjectStore[]::new));
+    }
+
+    @Test
+    void processesThatStartTogetherAllMarkTheStore() {
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        for (int seed = 0; seed < 100; seed++) {
+            List<Runnable> tasks = new ArrayList<>();
+            List<ObjectStore> connections = (seed % 2 == 0 ? servers : createServers(3))
+                    .stream()
+                            .<ObjectStore>map(server -> new ForwardingObjectStore(server) {
+                                @Override
+                                public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+                                    return CompletableFuture.completedFuture(key)
+                                            .thenComposeAsync(name -> server.get(name, range), tasks::add)
+                                            .thenApplyAsync(result -> result, tasks::add);
+                                }
+                            })
+                            .toList();
+            List<CompletableFuture<Void>> markings = Stream.generate(
+                            () -> new PartitionedObjectStore(connections).markPartitions())
+                    .limit(5)
+                    .toList();
+            for (Random random = new Random(seed); !tasks.isEmpty(); ) {
+                tasks.remove(random.nextInt(tasks.size())).run();
+            }
+
+            assertThat(markings)
+                    .as("seed %s", seed)
+                    .allSatisfy(marking -> assertThat(marking).isCompleted());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void runningProcessRefusesAServerThatRestartedEmpty(int serverCount) throws InterruptedException {
+        ObjectStore store = new PartitionedObjectStore(servers.subList(0, serverCount));
+        store.putIfAbsent("cluster", ByteBuffer.allocate(1)).join();
+        store.get("cluster", ByteRange.all()).join();
+        servers.forEach(server -> server.delete(Listings.listKeys(server)).join());
+        Thread.sleep(300);
+
+        assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+    }
 }

@@ -68,6 +68,10 @@ final class PageReader {
     private CompletableFuture<BackupPage> readNextPage() {
         return image.index
                 .read(view -> DatabaseExport.readPage(view, database, lastEntry))
+                .thenCompose(page -> {
+                    lastEntry = Iterables.getLast(page.getEntriesList(), lastEntry);
+                    return image.index.read(view -> DatabaseExport.redactDroppedKeys(view, database, page));
+                })
                 .thenCompose(page -> page.getEntriesCount() > 0 || ledgerStep.nextKey() == null
                         ? completedFuture(page)
                         : readIdPage());
@@ -99,9 +103,7 @@ final class PageReader {
     /** Returns false at the end, where {@code page} is empty. */
     private boolean startVisit(
             BackupPage page, Function<BackupPage, CompletableFuture<Void>> visitor, Queue<Visit> visits) {
-        if (page.getEntriesCount() > 0) {
-            lastEntry = Iterables.getLast(page.getEntriesList());
-        } else if (page.getSerializedSize() == 0) {
+        if (page.getSerializedSize() == 0) {
             return false;
         }
         return visits.add(new Visit(

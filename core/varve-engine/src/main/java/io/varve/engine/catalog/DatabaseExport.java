@@ -9,6 +9,7 @@ import io.varve.engine.block.Relocations;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.KeyEntry;
+import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -17,6 +18,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
 import io.varve.protocol.v1.Manifest;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ public final class DatabaseExport {
     private static final double MAX_PAGE_WEIGHT = 3;
 
     private static final int SAMPLED_DATABASE_COUNT = 1000;
+
+    /** A caller's key has no control character. */
+    private static final String HASHED_KEY_PREFIX = "\t";
 
     private DatabaseExport() {}
 
@@ -75,7 +80,10 @@ public final class DatabaseExport {
                         .setKeySuffix(ByteString.copyFrom(key).substring(databaseKey.length))
                         .setValue(value)
                         .build();
-                if (getWrittenVersion(FAMILIES.get(index), key, value) < firstVersion) {
+                long version = getWrittenVersion(FAMILIES.get(index), key, value);
+                if (FAMILIES.get(index) == Family.IDEMPOTENCY_KEYS
+                        ? DatabaseLineage.findLossPosition(view, name, version).isPresent()
+                        : version < firstVersion) {
                     // This belongs to a dropped database of the same name.
                     continue;
                 }
@@ -88,6 +96,36 @@ public final class DatabaseExport {
             }
         }
         return page.build();
+    }
+
+    /** Keys outlive a drop, so those of a dropped database must still not apply again. Only their hashes and versions are kept. */
+    public static BackupPage redactDroppedKeys(IndexView view, String name, BackupPage page) {
+        long firstVersion = getFirstVersion(view, name);
+        if (firstVersion == 0
+                || page.getEntriesCount() == 0
+                || FAMILIES.get(page.getEntries(0).getFamilyIndex()) != Family.IDEMPOTENCY_KEYS) {
+            return page;
+        }
+        BackupPage.Builder redacted = page.toBuilder();
+        for (BackupPage.Entry.Builder entry : redacted.getEntriesBuilderList()) {
+            ReceiptRecord receipt = ObjectFormat.parseMessage(name, entry.getValue(), KeyEntry.parser())
+                    .getReceipt();
+            if (receipt.getVersion() < firstVersion) {
+                String key = Keys.decodeName(entry.getKeySuffix().toByteArray(), 0);
+                entry.setKeySuffix(ByteString.copyFrom(
+                                Keys.encode(key.startsWith(HASHED_KEY_PREFIX) ? key : hashKey(key))))
+                        .setValue(KeyEntry.newBuilder()
+                                .setReceipt(receipt.toBuilder().clearJob())
+                                .build()
+                                .toByteString());
+            }
+        }
+        return redacted.build();
+    }
+
+    /** Returns the name under which a backup holds the idempotency key {@code key} of a dropped database. */
+    public static String hashKey(String key) {
+        return HASHED_KEY_PREFIX + com.google.common.hash.Hashing.sha256().hashString(key, StandardCharsets.UTF_8);
     }
 
     /** Returns the version that created the database {@code name}, which tells it from dropped ones of that name. */

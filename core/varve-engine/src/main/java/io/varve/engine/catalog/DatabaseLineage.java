@@ -68,4 +68,10 @@ public final class DatabaseLineage {
                 ? OptionalLong.of(database.getImportPosition())
                 : OptionalLong.empty();
     }
+
+    /** Returns whether {@code name} was created again after a drop. */
+    public static boolean hasPredecessor(IndexView view, String name) {
+        DatabaseEntry database = Databases.findEntry(view, name);
+        return database != null && database.getFirstVersion() > 0;
+    }
 }

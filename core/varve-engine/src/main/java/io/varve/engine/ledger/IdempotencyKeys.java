@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.catalog.DatabaseLineage;
 import io.varve.engine.catalog.UndoneCommits;
 import io.varve.engine.format.KeyEntry;
@@ -23,6 +24,12 @@ final class IdempotencyKeys {
     /** Returns the entry of {@code key}. An unused or empty key has neither a receipt nor a fence. */
     static KeyEntry getEntry(IndexView view, String database, String key) {
         KeyEntry entry = key.isEmpty() ? null : ENTRIES.get(view, encodeKey(database, key));
+        if (!key.isEmpty()
+                && (entry == null || !entry.hasReceipt())
+                && DatabaseLineage.hasPredecessor(view, database)) {
+            KeyEntry imported = ENTRIES.get(view, encodeKey(database, DatabaseExport.hashKey(key)));
+            entry = imported == null ? entry : imported;
+        }
         if (entry == null) {
             return KeyEntry.getDefaultInstance();
         }

@@ -47,8 +47,8 @@ public record EngineOptions(
                 logStores.isEmpty()
                         || (logStores.size() == StreamZones.ZONE_COUNT
                                 && Set.copyOf(logStores).size() == StreamZones.ZONE_COUNT),
-                "The log stores are %s; expected %s different URIs or none",
-                logStores,
+                "There are %s log stores; expected %s different URIs or none",
+                logStores.size(),
                 StreamZones.ZONE_COUNT);
     }
 

@@ -252,4 +252,21 @@ class RestoreIntegrityTest extends BackupTestBase {
                 .map(response -> response.getFailure().getCode())
                 .containsExactly(FailureCode.LEDGER_EXPIRED, FailureCode.SUPERSEDED);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", DATABASE})
+    void keyOfADroppedDatabaseDoesNotApplyToTheRestoredSuccessor(String scope) {
+        leader.execute(fixture.newCommit("first tenant").setIdempotencyKey("job"));
+        dropDatabase(DATABASE);
+        leader.execute(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        createBackup(scope);
+        restoreDatabase("copy", Integer.MAX_VALUE);
+
+        assertThat(leader.execute(fixture.newCommit("first tenant")
+                                .setDatabase("copy")
+                                .setIdempotencyKey("job"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.ALREADY_COMMITTED);
+    }
 }
