@@ -10,6 +10,7 @@ import io.varve.engine.shard.ShardContext;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.StoreLocation;
 import io.varve.engine.store.ZoneOpener;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestValidator;
@@ -50,6 +51,7 @@ public final class Node implements RequestHandler, MonitoredNode {
     private final StoreClient store;
     private final ControlLoop loop;
     private final Coordinator coordinator;
+    private final Streams streams;
     private final RequestRouter router;
     private final PeerVerifier peerVerifier;
     private final IdentityCheck identityCheck;
@@ -102,6 +104,7 @@ public final class Node implements RequestHandler, MonitoredNode {
                 .setPid(runtime.pid())
                 .setStoreId(storeId)
                 .build();
+        streams = context.streams();
         coordinator = new Coordinator(
                 loop,
                 peerVerifier.wrapTransport(runtime.dataTransport()),
@@ -212,7 +215,10 @@ public final class Node implements RequestHandler, MonitoredNode {
 
     /** Hands over all shards, lets forwarded requests finish and stops. The future completes within a bounded time. */
     public CompletableFuture<Void> shutDown() {
-        coordinator.leaveCluster().thenRunAsync(() -> stopWhenIdle(loop.getUptimeMillis() + IDLE_TIMEOUT_MILLIS), loop);
+        coordinator
+                .leaveCluster()
+                .thenCompose(ignored -> streams.shutDown())
+                .thenRunAsync(() -> stopWhenIdle(loop.getUptimeMillis() + IDLE_TIMEOUT_MILLIS), loop);
         return stopped;
     }
 

@@ -63,6 +63,7 @@ final class StreamCheck {
     private CompletableFuture<Void> checkStream(long streamId, @Nullable SlotListing listing) {
         return StreamRecord.readRecord(store, streamId).thenCompose(record -> {
             if (listing != null) {
+                listing.findZonesDamage().ifPresent(report::addDamage);
                 report.objectCount += listing.getKeyCount();
                 report.objectBytes += listing.getByteCount();
                 report.garbageObjectCount += listing.countGarbage(record);

@@ -38,6 +38,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
     private CompletableFuture<Root> nextCheckpoint = new CompletableFuture<>();
 
     private boolean isRequested;
+    private CompletableFuture<Void> lastAttempt = CompletableFuture.completedFuture(null);
 
     private long recordedRevision;
     private CompletableFuture<Void> revisionWrite = CompletableFuture.completedFuture(null);
@@ -99,9 +100,21 @@ final class Checkpointer implements Sweeper.Checkpoints {
             epoch.getPacker().expediteInheritedPacks();
         }
         // This can fail on a damaged segment, so it precedes the freeze, which cannot be undone.
-        return epoch.getPacker()
+        lastAttempt = epoch.getPacker()
                 .settleInheritedPacks()
                 .thenCompose(ignored -> epoch.isActive() ? writeCheckpoint() : CompletableFuture.completedFuture(null));
+        return lastAttempt;
+    }
+
+    /** Covers the whole log of a released epoch. The swap fails if a successor has replaced the root (R7). */
+    CompletableFuture<Void> writeFinalCheckpoint() {
+        return lastAttempt
+                .exceptionally(error -> null)
+                .thenCompose(ignored -> {
+                    epoch.getPacker().expediteInheritedPacks();
+                    return epoch.getPacker().settleInheritedPacks();
+                })
+                .thenCompose(ignored -> writeCheckpoint());
     }
 
     private CompletableFuture<Void> writeCheckpoint() {

@@ -101,6 +101,10 @@ final class Leader {
         }
     }
 
+    CompletableFuture<Void> writeFinalCheckpoint() {
+        return maintenance.getCheckpointer().writeFinalCheckpoint();
+    }
+
     Epoch getEpoch() {
         return epoch;
     }

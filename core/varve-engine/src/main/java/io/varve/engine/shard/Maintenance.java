@@ -44,6 +44,7 @@ final class Maintenance {
     private final Epoch epoch;
     private final IndexWriter indexWriter;
     private final IndexPressure pressure;
+    private final Checkpointer checkpointer;
 
     Maintenance(
             Epoch epoch,
@@ -57,7 +58,7 @@ final class Maintenance {
                 new IndexWriter(epoch.getIndex(), ShardLayout.getIndexDirectory(root.epoch()), options.index());
         this.pressure = new IndexPressure(epoch, indexWriter, options.index(), context.memoryPool());
         pressure.measureMemoryBacklog();
-        Checkpointer checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
+        this.checkpointer = new Checkpointer(epoch, indexWriter, pressure, root, options.checkpointInterval());
         Sweeper sweeper = new Sweeper(epoch.getLog(), epoch, checkpointer, options.sweepInterval());
         Duration retention = options.ledgerRetention();
 
@@ -105,6 +106,10 @@ final class Maintenance {
                 options.sweepInterval(),
                 sweeper::sweepDueDirectories);
         repeatTask("checkpoint sweep", options.sweepInterval(), sweeper::sweepBehindCheckpoint);
+    }
+
+    Checkpointer getCheckpointer() {
+        return checkpointer;
     }
 
     IndexPressure getPressure() {

@@ -14,6 +14,7 @@ import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.Takeover;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamWriter;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
@@ -58,6 +59,7 @@ public final class Shard {
     private final LogReplica replica;
 
     private volatile LeadershipState state = new LeadershipState.Following();
+    private volatile boolean isLastLeader;
     private long replicaUseCount;
     private boolean isDiscardScheduled;
     private boolean isWarmUpQueued;
@@ -156,6 +158,12 @@ public final class Shard {
      */
     public CompletableFuture<OptionalLong> stepDown() {
         return releaseEpoch().thenApplyAsync(ignored -> replica.findReleasedEnd(), eventLoop);
+    }
+
+    /** Like {@link #stepDown}, for a process that stops without a successor. It leaves nothing of the shard in zonal stores. */
+    public CompletableFuture<OptionalLong> stepDownWithoutSuccessor() {
+        isLastLeader = true;
+        return stepDown();
     }
 
     private CompletableFuture<Void> releaseEpoch() {
@@ -327,8 +335,26 @@ public final class Shard {
         state = new LeadershipState.Releasing(leader, result);
         Epoch epoch = leader.getEpoch();
 
-        epoch.release().thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);
+        epoch.release()
+                .thenCompose(ignored -> leaveZones(leader))
+                .thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);
         return result;
+    }
+
+    private CompletableFuture<Void> leaveZones(Leader leader) {
+        if (!isLastLeader
+                || replica.getRoot().extents().stream()
+                        .noneMatch(extent -> StreamLayout.isZonal(extent.getStreamId()))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        context.streams().requestEndAtShutdown();
+        return leader.writeFinalCheckpoint().exceptionally(error -> {
+            LOGGER.warn(
+                    "Shard {} still needs its zonal log: {}",
+                    log.shard(),
+                    Futures.unwrapCause(error).toString());
+            return null;
+        });
     }
 
     private void handleTaskError(RuntimeException error) {

@@ -1,5 +1,6 @@
 package io.varve.engine.stream;
 
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.ZoneOpener;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of one stream that a listing found. */
 public final class SlotListing {
@@ -41,6 +43,7 @@ public final class SlotListing {
     private final NavigableSet<Long> segmentSlots = new TreeSet<>();
     private final NavigableSet<Long> usedSlots = new TreeSet<>();
     private long byteCount;
+    private @Nullable CorruptObjectException zonesDamage;
 
     private SlotListing(long streamId) {
         this.streamId = streamId;
@@ -59,8 +62,11 @@ public final class SlotListing {
                                         () -> StreamLayout.parseZonesKey(entry.key())
                                                 .ifPresent(id -> listings.computeIfAbsent(id, SlotListing::new)));
                     }
-                    return listZones(store, prefix, listings);
+                    return prefix.equals(StreamLayout.SLOT_PREFIX)
+                            ? addStreamsWithoutZones(store, listings)
+                            : CompletableFuture.<Void>completedFuture(null);
                 })
+                .thenCompose(ignored -> listZones(store, prefix, listings))
                 .thenApply(ignored -> List.copyOf(listings.values()));
     }
 
@@ -69,13 +75,42 @@ public final class SlotListing {
                 .thenApply(listings -> listings.isEmpty() ? new SlotListing(streamId) : listings.get(0));
     }
 
+    /** If the list of its zones is lost, only its record shows that a zonal stream has segments. */
+    private static CompletableFuture<Void> addStreamsWithoutZones(StoreClient store, Map<Long, SlotListing> listings) {
+        return listEntries(store, StreamLayout.RECORD_PREFIX)
+                .thenCompose(entries -> Futures.collectResults(entries.stream()
+                        .flatMap(entry -> StreamLayout.parseRecordKey(entry.key()).stream())
+                        .filter(id -> StreamLayout.isZonal(id) && !listings.containsKey(id))
+                        .map(id -> StreamRecord.readRecord(store, id))
+                        .toList()))
+                .thenAccept(records -> records.stream()
+                        .filter(record -> record.durableSlot() > 0)
+                        .forEach(record -> listings.computeIfAbsent(record.streamId(), SlotListing::new)));
+    }
+
+    /** Returns no URI if the list is lost or damaged. That matters only until the stream is trimmed to its end. */
+    private CompletableFuture<List<String>> readZoneUris(StoreClient store) {
+        return StreamZones.readUris(store, streamId)
+                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof CorruptObjectException damage
+                        ? StreamRecord.readRecord(store, streamId).thenApply(record -> {
+                            zonesDamage = record.trimSlot() < record.endSlot() ? damage : null;
+                            return List.<String>of();
+                        })
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    /** Returns the error of the stream's list of zones, if that could not be read. */
+    public Optional<CorruptObjectException> findZonesDamage() {
+        return Optional.ofNullable(zonesDamage);
+    }
+
     private static CompletableFuture<?> listZones(StoreClient store, String prefix, Map<Long, SlotListing> listings) {
         Map<String, Map<Long, SlotListing>> listingsByUri = new TreeMap<>();
         List<SlotListing> zonalListings = listings.values().stream()
                 .filter(listing -> StreamLayout.isZonal(listing.streamId))
                 .toList();
         return Futures.collectResults(zonalListings.stream()
-                        .map(listing -> StreamZones.readUris(store, listing.streamId))
+                        .map(listing -> listing.readZoneUris(store))
                         .toList())
                 .thenCompose(uris -> {
                     for (int index = 0; index < uris.size(); index++) {
@@ -175,7 +210,9 @@ public final class SlotListing {
 
     /** Returns whether one of {@code uris} or the substitute is a zone of the stream and could not be listed. */
     boolean omitsAnyZone(List<String> uris) {
-        return omittedZones.contains(ZoneOpener.SUBSTITUTE_URI) || !Collections.disjoint(omittedZones, uris);
+        return zonesDamage != null
+                || omittedZones.contains(ZoneOpener.SUBSTITUTE_URI)
+                || !Collections.disjoint(omittedZones, uris);
     }
 
     /** Returns -1 if no key holds a segment. */

@@ -122,6 +122,7 @@ final class StreamCollector {
 
     private boolean isWatched(SlotListing listing) {
         return !listing.isCollected()
+                && listing.findZonesDamage().isEmpty()
                 && (watchesAllStreams || !deletionWaits.isEmpty() || watchedStreamIds.contains(listing.getStreamId()));
     }
 

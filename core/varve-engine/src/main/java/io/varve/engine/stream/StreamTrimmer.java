@@ -4,6 +4,7 @@ import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,9 @@ final class StreamTrimmer {
 
     /** A listing has thousands of keys on a busy stream. An erasure waits for it only after a late copy. */
     private static final int ROUNDS_PER_LISTING = 12;
+
+    private static final long FINAL_ROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long FINAL_TRIM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final StoreClient store;
     private final StreamWriter writer;
@@ -38,11 +42,23 @@ final class StreamTrimmer {
         }
     }
 
+    /** Completes when the record is trimmed to the durable slot, or at a timeout. Other stopping nodes may have to checkpoint first. */
+    CompletableFuture<Void> trimAllSlots() {
+        long startNanos = store.getEnvironment().nanoTime();
+        return Futures.repeatWhile(
+                () -> raiseTrimSlot()
+                        .thenApply(ignored -> publisher.getRecord().trimSlot() < writer.getDurableSlot()
+                                && store.getEnvironment().nanoTime() - startNanos < FINAL_TRIM_TIMEOUT_NANOS),
+                task -> store.getEventLoop().schedule(FINAL_ROUND_DELAY_NANOS, task));
+    }
+
+    private CompletableFuture<Void> raiseTrimSlot() {
+        return readSuccessorCheckpoints().thenRun(() -> publisher.raiseTrimSlot(writer.findFirstNeededSlot()));
+    }
+
     /** Deletion lags one round, so that a reader which has just located a block in a segment rarely misses it. */
     private void runRound() {
-        CompletableFuture.allOf(
-                        deleteSlots(publisher.getRecord()),
-                        readSuccessorCheckpoints().thenRun(() -> publisher.raiseTrimSlot(writer.findFirstNeededSlot())))
+        CompletableFuture.allOf(deleteSlots(publisher.getRecord()), raiseTrimSlot())
                 .whenComplete((ignored, error) -> {
                     if (error != null && !store.isClosed()) {
                         LOGGER.warn(

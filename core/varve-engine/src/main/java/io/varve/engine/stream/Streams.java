@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class Streams {
     private static final long READER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private final WriterFactory writerFactory;
     private final StoreClient readerStore;
     private final StreamOptions options;
     private final StreamCollector collector;
     private final RedundancyMonitor redundancy;
+    private volatile boolean endsStreamAtShutdown;
 
     // Confined to the readers' event loop.
     private final SegmentCache cache;
@@ -57,6 +60,29 @@ public final class Streams {
         return writer.thenCompose(opened -> writerFactory
                 .checkWriter(opened)
                 .thenCompose(isUsable -> isUsable ? CompletableFuture.completedFuture(opened) : openWriter()));
+    }
+
+    /** Tells {@link #shutDown} that a root will keep naming this process's stream. */
+    public void requestEndAtShutdown() {
+        endsStreamAtShutdown = true;
+    }
+
+    /** Trims and ends this process's stream if that was requested, so that no reader needs its zones. The future succeeds within a bounded time. */
+    public synchronized CompletableFuture<Void> shutDown() {
+        StreamWriter current = findOpenWriter().orElse(null);
+        if (!endsStreamAtShutdown || current == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        readerStore.getEventLoop().schedule(SHUTDOWN_TIMEOUT_NANOS, () -> result.complete(null));
+        writerFactory
+                .trimLatestStream()
+                .thenCompose(ignored -> {
+                    current.stopWriting("the node stops");
+                    return sealOwnStream(current);
+                })
+                .whenComplete((endSlot, error) -> result.complete(null));
+        return result;
     }
 
     /** Returns whether this process has seen a zone fail, and the failure of another could still lose data or a shard. */
@@ -104,8 +130,8 @@ public final class Streams {
     }
 
     /** Every other process that wants to delete the stream would first walk all its slots to find the end. */
-    private void sealOwnStream(StreamWriter stopped) {
-        callReader(
+    private CompletableFuture<Long> sealOwnStream(StreamWriter stopped) {
+        return callReader(
                 stopped.getStreamId(),
                 readerStore.getEventLoop(),
                 reader -> reader.sealStream(stopped.getDurableSlot(), false));

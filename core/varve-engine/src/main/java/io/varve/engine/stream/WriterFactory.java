@@ -4,6 +4,7 @@ import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.ZoneOpener;
 import io.varve.protocol.runtime.Futures;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +32,8 @@ final class WriterFactory {
 
     /** The successor of a retired writer, until it is asked for. */
     private final AtomicReference<@Nullable StreamWriter> preparedWriter = new AtomicReference<>();
+
+    private volatile @Nullable StreamTrimmer latestTrimmer;
 
     /** The last writer whose replacement has begun. Confined to the event loop. */
     private @Nullable StreamWriter replacedWriter;
@@ -68,6 +71,11 @@ final class WriterFactory {
                         : StreamZones.writeZones(store, record.streamId(), zones)
                                 .thenApply(ignored -> record))
                 .thenApply(record -> startWriter(store, record, zones));
+    }
+
+    /** See {@link StreamTrimmer#trimAllSlots}. A stream must have been opened. */
+    CompletableFuture<Void> trimLatestStream() {
+        return Objects.requireNonNull(latestTrimmer).trimAllSlots();
     }
 
     long getVoluntaryStopCount() {
@@ -138,7 +146,9 @@ final class WriterFactory {
         StreamWriter writer = new StreamWriter(store, record.streamId(), options.writePolicy(), latencyNanos);
         RecordPublisher publisher = new RecordPublisher(store, writer, record);
         writer.setProgressListener(publisher::publishProgress);
-        new StreamTrimmer(store, writer, publisher, roots, options.trimInterval()).scheduleRound();
+        StreamTrimmer trimmer = new StreamTrimmer(store, writer, publisher, roots, options.trimInterval());
+        trimmer.scheduleRound();
+        latestTrimmer = trimmer;
         if (!zones.isEmpty()) {
             zoneMonitor.watchStream(writer, zones);
         }

@@ -341,7 +341,7 @@ final class ShardController {
         releasedEpoch = leader.getEpoch();
         setState(LeaderState.HANDING_OVER);
         return target == null
-                ? shard.stepDown()
+                ? shard.stepDownWithoutSuccessor()
                 : shard.stepDown().thenCompose(endSlot -> {
                     CompletableFuture<Void> lastUpdate =
                             feed.awaitLastUpdate(target).copy();

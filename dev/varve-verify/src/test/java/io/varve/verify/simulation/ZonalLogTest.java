@@ -462,6 +462,30 @@ final class ZonalLogTest extends StreamTestBase {
     }
 
     @Test
+    void erasureWaitsForStreamWhoseListOfZonesIsLost() {
+        first.process.kill();
+        leader.commitBlock(0);
+        leader.process.kill();
+        second.zoneConnections.forEach(zone -> zone.holdRequests("delete .*"));
+        second.connection.holdRequests("list log/");
+        second.takeOver(0);
+        runSeconds(5);
+        second.process.kill();
+        List<String> keys =
+                listSegmentKeys().stream().filter(key -> key.endsWith("/zones")).toList();
+        objects.delete(keys).join();
+        reader.takeOver(0);
+
+        awaitVersion(reader.sendRequest(0, newRequest().setDropDatabase(DropDatabase.getDefaultInstance())));
+        runSeconds(120);
+
+        assertThat(isErasurePending(reader)).isTrue();
+        assertThat(environment.await(Fsck.checkStore(objects, environment)).findings())
+                .extracting(FsckReport.Finding::key)
+                .isEqualTo(keys);
+    }
+
+    @Test
     void idleLeaderNoticesThatItsStreamHasEnded() {
         runSeconds(600);
         candidate.connection.holdRequests("put .*/root");

@@ -1,0 +1,39 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.stream.StreamLayout;
+import io.varve.simulator.LatencyProfile;
+import io.varve.testkit.SimulatedProcess;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CleanStopTest extends ScenarioTestBase {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void stoppedClusterNeedsNoZone(int secondsBetweenStops) {
+        SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+        restartCluster();
+        await(newCommit(database, "a").commitAsync());
+        assertThat(zones.getStores()
+                        .get(1)
+                        .getObjects()
+                        .list(StreamLayout.SLOT_PREFIX, null)
+                        .join()
+                        .entries())
+                .isNotEmpty();
+        for (SimulatedProcess node : cluster.getNodes()) {
+            node.terminate();
+            runSeconds(secondsBetweenStops);
+        }
+        runSeconds(15);
+        assertThat(cluster.getNodes()).noneMatch(SimulatedProcess::isAlive);
+
+        IntStream.range(0, SimulatedZones.URIS.size()).forEach(zones::emptyZone);
+        restartCluster();
+
+        await(newCommit(database, "b").commitAsync());
+        assertThat(readTable()).containsExactly("a", "b");
+    }
+}
