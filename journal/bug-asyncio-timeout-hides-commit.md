@@ -32,3 +32,9 @@ its first argument.
 ## Cost
 
 A stack walk for each cancelled mutation. Not measured.
+
+## After the review
+
+An independent review found that `wait_for` and `TaskGroup` cancel their children in a later turn, when the timeout is no longer on the
+stack. The guard now follows the done callbacks up to every cancelled task instead of reading the stack. The test covers all pairs of seven
+forms.

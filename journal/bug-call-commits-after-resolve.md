@@ -44,3 +44,9 @@ that had ended. The workload has jobs whose steps wait.
 New fields `Request.run_start`, `LogStatus.shard_time_us` and `KeyEntry.fence_time_us`. A single call sends no further request. A run of
 several requests sends one more, without store access, if its key has a fence that it did not know. Each client remembers up to 10,000
 fences. Speed was not measured. Clients and leaders of 0.3.0 keep the narrower rule.
+
+## After the review
+
+An independent review found that a command which was still starting escaped the resolve. A keyed command's run now begins with its JVM,
+through a new overload of `newJob`; the launcher script before it is not counted. Such a run reads the shard's clock three times and takes
+the fastest reply, so that an immediate rerun is not superseded.

@@ -21,3 +21,7 @@ It calls `get_log_position` first.
 ## Cost
 
 One more request.
+
+## After the review
+
+That alone let a run commit after a resolve that had preceded its first reply. The example now also sends `run_start`, which needs Bash 5.

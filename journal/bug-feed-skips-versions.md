@@ -27,3 +27,9 @@ The first version read the page twice, and still skipped in 7 of 71,816 feeds of
 ## Cost
 
 None.
+
+## After the review
+
+An independent review showed that waits on dependent stages were not seen. Every stage is now tracked. An abandoned poll holds its page back
+until the caller waits again, so no stage sees versions that the next poll returns. If a wait times out while a stage is already running,
+the next poll repeats them.

@@ -36,3 +36,11 @@ and so broke expiry by policy, which has no request id.
 
 One more round trip for each removal. The field `max_horizon`, `ExpiryRule.limitTo` and an overload of `Job.dropDatabase`. A caller without
 a position whose clock is behind by over a second cannot remove from a database that is younger than that lag.
+
+## After the review
+
+An independent review found four more cases. A call whose link stalled read its position after the re-creation, so removals now carry
+`run_start` too, and a database records the shard time of its creation. A slow reply must not refuse an ordinary drop, so the time in the
+request id has to agree: a caller whose clock is ahead lacks this part of the protection. A restore records its time of day for requests
+without a position. A tag records its position, so a late deletion spares a new tag of that name. A late expiry counts its kept versions
+from the version at its position.

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Commits a file exactly once with curl and jq, then reads it back to stdout. Running it again is safe.
+# Commits a file exactly once with Bash 5, curl and jq, then reads it back to stdout. Running it again is safe.
 # For a secured cluster, pass an https:// URL and set VARVE_CACERT and VARVE_TOKEN_FILE.
 set -euo pipefail
+start_us=${EPOCHREALTIME/[.,]/}
 if [[ $# -ne 5 ]]; then
     echo "Usage: $0 URL DATABASE TABLE IDEMPOTENCY_KEY FILE" >&2
     exit 2
@@ -34,11 +35,13 @@ post_request() {
 
 base64 <"$file" | tr -d '\n' >"$work_directory/data" || exit 2
 # Without the current log position, a refusal or a resolve of an earlier run would supersede this one.
-log_position=$(jq --null-input --arg database "$database" '{$database}' |
-    post_request get_log_position | jq --raw-output .log_status.log_position)
+status=$(jq --null-input --arg database "$database" '{$database}' | post_request get_log_position)
+# run_start lets a resolve stop this run even if it precedes that reply.
+elapsed_us=$(((${EPOCHREALTIME/[.,]/} - start_us) * 1001 / 1000))
 response=$(jq --null-input --arg database "$database" --arg table "$table" --arg key "$key" \
-    --arg log_position "$log_position" --rawfile data "$work_directory/data" \
-    '{$database, idempotency_key: $key, $log_position, changes: [{$table, added_blocks: [{uncompressed_data: $data}]}]}' |
+    --argjson status "$status" --argjson elapsed_us "$elapsed_us" --rawfile data "$work_directory/data" \
+    '{$database, idempotency_key: $key, log_position: $status.log_status.log_position, changes: [{$table, added_blocks: [{uncompressed_data: $data}]}]}
+     + ($status.log_status.shard_time_us | if . then {run_start: {shard_time_us: (tonumber - $elapsed_us)}} else {} end)' |
     post_request commit)
 echo "$response" >&2
 

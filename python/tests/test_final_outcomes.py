@@ -22,9 +22,15 @@ async def commit_with_cleanup(commit: Commit) -> None:
         await asyncio.sleep(0.01)
 
 
+async def commit_in_task_group(commit: Commit) -> None:
+    async with asyncio.TaskGroup() as group:
+        group.create_task(commit_with_cleanup(commit))
+
+
 FORMS: dict[str, Callable[[Commit], Awaitable[object]]] = {
     "direct": lambda commit: commit(),
     "cleanup": commit_with_cleanup,
+    "task_group": commit_in_task_group,
     "gather_first": lambda commit: asyncio.gather(commit(), asyncio.sleep(600)),
     "gather_last": lambda commit: asyncio.gather(asyncio.sleep(600), commit(), commit()),
     "gather_exceptions": lambda commit: asyncio.gather(commit(), return_exceptions=True),
@@ -56,15 +62,16 @@ def run_until_timeout(node: ScriptedNode, function: Commit, timeout_form: str) -
 
 @pytest.mark.parametrize("timeout_form", ["timeout", "wait_for"])
 @pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("inner_form", FORMS)
 @pytest.mark.parametrize("closes_client", [False, True])
 def test_timeout_reports_uncertain_outcome(
-    node: ScriptedNode, form: str, timeout_form: str, closes_client: bool
+    node: ScriptedNode, form: str, inner_form: str, timeout_form: str, closes_client: bool
 ) -> None:
     client = aio.connect(node.address)
 
     async def run_form() -> None:
         async with client if closes_client else contextlib.nullcontext():
-            await FORMS[form](lambda: client.get_database("acme").new_commit().commit())
+            await FORMS[form](lambda: FORMS[inner_form](lambda: client.get_database("acme").new_commit().commit()))
 
     with pytest.raises(varve.UncertainOutcomeError):
         run_until_timeout(node, run_form, timeout_form)

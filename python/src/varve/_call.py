@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from typing import Any, Generic, TypeVar
 
 from varve._job import Job
-from varve._timeouts import guard_expiring_timeout, repeat_cancellation
+from varve._timeouts import ErrorFinder, guard_timeouts, repeat_cancellation
 from varve.errors import RejectedError, UncertainOutcomeError
 
 _T = TypeVar("_T")
@@ -62,12 +62,12 @@ class Call(Future[_T], Generic[_T]):
 class _Completion(asyncio.Future[None]):
     """What a task awaits in place of a mutation."""
 
-    def __init__(self, on_cancel: Callable[[], None]) -> None:
+    def __init__(self, find_error: ErrorFinder) -> None:
         super().__init__()
-        self._on_cancel = on_cancel
+        self._find_error = find_error
 
     def cancel(self, msg: object = None) -> bool:
-        self._on_cancel()
+        guard_timeouts(self, self._find_error)
         return super().cancel(msg)
 
     def set_if_pending(self) -> None:
@@ -85,6 +85,8 @@ class MutationCall(Call[_T]):
     _caller_loop: asyncio.AbstractEventLoop | None = None
     _is_cancelled_by_asyncio = False
     _removed_callbacks: tuple[object, ...] = ()
+    # As in an asyncio.Future.
+    _callbacks: tuple[tuple[object, object], ...] = ()
 
     def __init__(self, loop: asyncio.AbstractEventLoop, function: Callable[[], Awaitable[_T]], job: Job) -> None:
         super().__init__(loop, function, job.classify_interruption)
@@ -104,7 +106,7 @@ class MutationCall(Call[_T]):
         is_awaited = self._caller_loop is not None and not self.done()
         self._is_cancelled_by_asyncio |= is_awaited
         if is_awaited:
-            guard_expiring_timeout(None, self._find_uncertain_error)
+            guard_timeouts(self, self._find_uncertain_error)
         super().cancel()
         # After a false, asyncio would raise a CancelledError in place of the outcome.
         return is_awaited
@@ -121,6 +123,7 @@ class MutationCall(Call[_T]):
         if self._caller_loop is None:
             super().add_done_callback(fn)
         else:
+            self._callbacks += ((fn, context),)
             self._notify_loop(self._caller_loop, functools.partial(self._run_callback, fn), context)
 
     def remove_done_callback(self, fn: Callable[[Future[_T]], object]) -> int:
@@ -148,7 +151,7 @@ class MutationCall(Call[_T]):
         return self.result()
 
     async def _await_completion(self, task: asyncio.Task[Any]) -> None:
-        completion = _Completion(lambda: guard_expiring_timeout(task, self._find_uncertain_error))
+        completion = _Completion(self._find_uncertain_error)
         self._notify_loop(task.get_loop(), completion.set_if_pending)
         await completion
 

@@ -189,8 +189,8 @@ class Job:
         request.log_position = self._log_position
         if self._key is not None:
             request.idempotency_key = self._key
-            if self._run_start is not None:
-                request.run_start.CopyFrom(self._run_start)
+        if self._run_start is not None:
+            request.run_start.CopyFrom(self._run_start)
         self._has_attempt = True
         response, has_uncertain_attempt = await self.router.send_request(request, self.router.compute_deadline())
         self._keys.record_fence(request, response)

@@ -46,7 +46,7 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
         return advancePast(startPoll().awaitResult());
     }
 
-    /** If the future is cancelled, or it or a wait for it times out, the next poll returns its versions. */
+    /** If the future, a dependent stage or a wait for one times out or is cancelled, the next poll returns its versions. */
     public CompletableFuture<List<VersionInfo>> pollAsync() {
         Call<List<VersionInfo>> call = startPoll();
         FeedPoll poll = new FeedPoll();
@@ -57,10 +57,10 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
             if (error == null) {
                 poll.completeWith(versions);
             } else {
-                poll.completeExceptionally(error);
+                poll.getFuture().completeExceptionally(error);
             }
         });
-        return poll;
+        return poll.getFuture();
     }
 
     /** Returns an endless iterator that blocks until the next version exists. */
@@ -109,7 +109,7 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
             poll = lastPoll;
         }
         if (poll != null) {
-            poll.cancel(false);
+            poll.getFuture().cancel(false);
         }
         synchronized (this) {
             lastVersion = getLastVersion();

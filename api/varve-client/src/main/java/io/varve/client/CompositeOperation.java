@@ -63,12 +63,14 @@ final class CompositeOperation implements Operation {
         return operations.getStartingRuns().awaitPosition(database, lookup.getIdempotencyKey(), sendRead(lookup));
     }
 
-    /** Reads the shard's clock, and passes {@code origin} in that clock to {@code consumer}. */
-    CompletableFuture<Response> fetchRunStart(RunOrigin origin, Consumer<RunStart> consumer) {
+    /** Reads the shard's clock up to {@code readCount} times, and passes each estimate of {@code origin} to {@code consumer}. */
+    CompletableFuture<Response> fetchRunStart(RunOrigin origin, int readCount, Consumer<RunStart> consumer) {
         return sendRead(Request.newBuilder().setGetLogPosition(GetLogPosition.getDefaultInstance()))
-                .thenApply(position -> {
+                .thenCompose(position -> {
                     operations.computeRunStart(origin, position.getLogStatus()).ifPresent(consumer);
-                    return position;
+                    return readCount > 1 && position.getLogStatus().hasShardTimeUs()
+                            ? fetchRunStart(origin, readCount - 1, consumer)
+                            : CompletableFuture.completedFuture(position);
                 });
     }
 

@@ -14,6 +14,7 @@ import io.varve.protocol.v1.ListHistory;
 import io.varve.protocol.v1.ReleaseEstimatePage;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -48,7 +49,7 @@ public final class Database {
      */
     public Job newJob(@Nullable String idempotencyKey, @Nullable RequestId requestId) {
         if (job == null) {
-            return new Job(dispatcher, name, idempotencyKey, requestId);
+            return new Job(dispatcher, name, idempotencyKey, requestId, beginRun(idempotencyKey));
         }
         checkArgument(
                 job.getUnappliedState().matchesIdentity(idempotencyKey, requestId),
@@ -56,6 +57,19 @@ public final class Database {
                 idempotencyKey,
                 requestId);
         return job;
+    }
+
+    /** Like {@link #newJob(String, RequestId)}, for a run that began {@code age} ago, as at the start of its process. */
+    public Job newJob(@Nullable String idempotencyKey, @Nullable RequestId requestId, Duration age) {
+        checkArgument(!age.isNegative(), "age %s is negative", age);
+        return job != null
+                ? newJob(idempotencyKey, requestId)
+                : new Job(
+                        dispatcher,
+                        name,
+                        idempotencyKey,
+                        requestId,
+                        new RunOrigin(dispatcher.environment().nanoTime() - age.toNanos(), 0));
     }
 
     /** Begins a transaction, for a commit that is too large for one request. */

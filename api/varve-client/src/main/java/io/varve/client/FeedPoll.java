@@ -1,69 +1,129 @@
 package io.varve.client;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
-/** The future of one poll of a {@link ChangeFeed}. It knows whether its caller has received the versions. */
-final class FeedPoll extends CompletableFuture<List<VersionInfo>> {
-    private volatile List<VersionInfo> versions = List.of();
-    private volatile boolean hasUnfinishedWait;
-    private final Queue<CompletableFuture<?>> dependents = new ConcurrentLinkedQueue<>();
+/**
+ * One asynchronous poll of a {@link ChangeFeed}. It is abandoned once its future or a dependent stage has timed out, or a
+ * wait for one. It then holds its page back until the caller waits again, so that the next poll can return it instead.
+ */
+final class FeedPoll {
+    private final Stage<List<VersionInfo>> future = new Stage<>();
 
-    void completeWith(List<VersionInfo> page) {
-        // A stage that has timed out or was cancelled never runs its function.
-        if (dependents.removeIf(CompletableFuture::isDone)) {
-            hasUnfinishedWait = true;
+    // Guarded by this.
+    private final List<Stage<?>> stages = new ArrayList<>(List.of(future));
+    private @Nullable List<VersionInfo> page;
+    private boolean isAbandoned;
+
+    CompletableFuture<List<VersionInfo>> getFuture() {
+        return future;
+    }
+
+    void completeWith(List<VersionInfo> versions) {
+        synchronized (this) {
+            isAbandoned |= stages.removeIf(Stage::hasEnded);
+            page = versions;
+            if (isAbandoned) {
+                return;
+            }
         }
-        versions = page;
-        complete(page);
+        future.complete(versions);
     }
 
-    /** Returns no versions if the poll is pending, the caller completed or cancelled it, or its last wait ended early. */
-    List<VersionInfo> getReceivedVersions() {
-        // It is read once, and after isDone, because a page can arrive after a timeout.
-        boolean isSuccessful = isDone() && !isCompletedExceptionally();
-        List<VersionInfo> page = versions;
-        boolean isReceived = isSuccessful && (!dependents.isEmpty() || !hasUnfinishedWait) && page.equals(super.join());
-        return isReceived ? page : List.of();
+    synchronized List<VersionInfo> getReceivedVersions() {
+        return page != null && !isAbandoned && future.hasValue(page) ? page : List.of();
     }
 
-    @Override
-    public List<VersionInfo> get(long timeout, TimeUnit unit)
-            throws InterruptedException, ExecutionException, TimeoutException {
-        hasUnfinishedWait = true;
-        return recordReceipt(super.get(timeout, unit));
+    private void releasePage() {
+        List<VersionInfo> versions;
+        synchronized (this) {
+            versions = page;
+        }
+        if (versions != null) {
+            future.complete(versions);
+        }
     }
 
-    @Override
-    public List<VersionInfo> get() throws InterruptedException, ExecutionException {
-        hasUnfinishedWait = true;
-        return recordReceipt(super.get());
-    }
+    private final class Stage<T> extends CompletableFuture<T> {
+        @Override
+        public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+            resumePoll();
+            try {
+                return super.get(timeout, unit);
+            } catch (InterruptedException | TimeoutException e) {
+                abandonPoll();
+                throw e;
+            }
+        }
 
-    @Override
-    public List<VersionInfo> join() {
-        return recordReceipt(super.join());
-    }
+        @Override
+        public T get() throws InterruptedException, ExecutionException {
+            resumePoll();
+            try {
+                return super.get();
+            } catch (InterruptedException e) {
+                abandonPoll();
+                throw e;
+            }
+        }
 
-    @Override
-    public List<VersionInfo> getNow(List<VersionInfo> valueIfAbsent) {
-        return isDone() ? join() : valueIfAbsent;
-    }
+        @Override
+        public T join() {
+            resumePoll();
+            return super.join();
+        }
 
-    @Override
-    public <U> CompletableFuture<U> newIncompleteFuture() {
-        CompletableFuture<U> dependent = super.newIncompleteFuture();
-        dependents.add(dependent);
-        return dependent;
-    }
+        @Override
+        public T getNow(T valueIfAbsent) {
+            return isDone() ? join() : valueIfAbsent;
+        }
 
-    private List<VersionInfo> recordReceipt(List<VersionInfo> result) {
-        hasUnfinishedWait = false;
-        return result;
+        @Override
+        public boolean isDone() {
+            releasePage();
+            return super.isDone();
+        }
+
+        @Override
+        public <U> CompletableFuture<U> newIncompleteFuture() {
+            Stage<U> dependent = new Stage<>();
+            synchronized (FeedPoll.this) {
+                if (stages.contains(this)) {
+                    stages.add(dependent);
+                }
+            }
+            resumePoll();
+            return dependent;
+        }
+
+        boolean hasEnded() {
+            return super.isDone();
+        }
+
+        boolean hasValue(T value) {
+            return hasEnded() && !isCompletedExceptionally() && value.equals(super.join());
+        }
+
+        /** A stage that ended before the page arrived cannot deliver it. */
+        private void resumePoll() {
+            synchronized (FeedPoll.this) {
+                if (!stages.contains(this)) {
+                    return;
+                }
+                isAbandoned = false;
+            }
+            releasePage();
+        }
+
+        private void abandonPoll() {
+            synchronized (FeedPoll.this) {
+                isAbandoned = true;
+            }
+        }
     }
 }

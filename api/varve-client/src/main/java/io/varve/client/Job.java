@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.varve.client.internal.call.RunOrigin;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
@@ -50,7 +51,12 @@ public final class Job {
     private final JobState state;
     private final Database database;
 
-    Job(Dispatcher dispatcher, String databaseName, @Nullable String idempotencyKey, @Nullable RequestId savedId) {
+    Job(
+            Dispatcher dispatcher,
+            String databaseName,
+            @Nullable String idempotencyKey,
+            @Nullable RequestId savedId,
+            RunOrigin origin) {
         if (idempotencyKey != null) {
             RequestValidator.validateName("Idempotency key", idempotencyKey);
         }
@@ -59,7 +65,7 @@ public final class Job {
                 Objects.toString(idempotencyKey, ""),
                 savedId == null ? Suppliers.memoize(dispatcher.operations()::generateRequestId) : savedId::toString,
                 savedId != null,
-                dispatcher.operations().beginRun(databaseName, Objects.toString(idempotencyKey, "")));
+                origin);
         database = new Database(dispatcher, databaseName, this);
     }
 

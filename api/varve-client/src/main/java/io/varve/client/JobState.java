@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Transactions and {@link Job} send every commit attempt and report every other failure through it. Thread-safe.
  */
 final class JobState {
+    /** Each read dates the run too early by the delay of its reply, so the fastest counts. */
+    private static final int CLOCK_READ_COUNT = 3;
+
     private final String idempotencyKey;
     private final Supplier<String> requestId;
     private final boolean isIdSaved;
@@ -118,12 +121,14 @@ final class JobState {
         return fencePosition == 0 || fencePosition == origin.knownFencePosition()
                 ? CompletableFuture.completedFuture(lookup)
                 : operation
-                        .fetchRunStart(origin, this::setRunStart)
+                        .fetchRunStart(origin, CLOCK_READ_COUNT, this::raiseRunStart)
                         .thenApply(status -> status.hasFailure() ? status : lookup);
     }
 
-    private synchronized void setRunStart(RunStart start) {
-        runStart = start;
+    private synchronized void raiseRunStart(RunStart start) {
+        if (runStart == null || start.getShardTimeUs() > runStart.getShardTimeUs()) {
+            runStart = start;
+        }
     }
 
     /**

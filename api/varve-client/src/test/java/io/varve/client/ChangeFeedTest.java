@@ -31,7 +31,7 @@ class ChangeFeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"complete", "cancel", "get", "dependent"})
+    @ValueSource(strings = {"complete", "cancel", "get", "dependent", "chain", "dependentGet"})
     void nextPollReturnsVersionsOfAbandonedPoll(String form) throws InterruptedException {
         BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
         try (VarveClient client = VarveClient.builder()
@@ -45,6 +45,11 @@ class ChangeFeedTest {
                 case "cancel" -> poll.cancel(true);
                 case "get" ->
                     assertThatThrownBy(() -> poll.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+                case "chain" ->
+                    poll.thenApply(List::size).thenApply(String::valueOf).cancel(true);
+                case "dependentGet" ->
+                    assertThatThrownBy(() -> poll.thenApply(List::size).get(0, TimeUnit.SECONDS))
+                            .isInstanceOf(TimeoutException.class);
                 default -> poll.thenApply(List::size).cancel(true);
             }
             callbacks.take().run();
@@ -53,6 +58,22 @@ class ChangeFeedTest {
             callbacks.take().run();
             assertThat(versionInCallback).isCompletedWithValue(2L);
             assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(3L, 4L);
+        }
+    }
+
+    @Test
+    void repeatedWaitReceivesVersions() throws InterruptedException {
+        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+        try (VarveClient client = VarveClient.builder()
+                .handler(ChangeFeedTest::returnTwoVersions)
+                .callbackExecutor(callbacks::add)
+                .build()) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            CompletableFuture<Integer> count = feed.pollAsync().thenApply(List::size);
+            assertThatThrownBy(() -> count.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            callbacks.take().run();
+            assertThat(count.join()).isEqualTo(2);
+            assertThat(feed.getLastVersion()).isEqualTo(2);
         }
     }
 

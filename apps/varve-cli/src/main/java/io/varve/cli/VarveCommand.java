@@ -108,6 +108,7 @@ public final class VarveCommand implements Invocation.Holder {
     public static void main(String[] arguments) {
         // Unlike System.out, this stream reports a closed pipe or a full disk.
         Invocation invocation = new Invocation(new FileOutputStream(FileDescriptor.out), System.err);
+        invocation.useProcessAge();
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new SignalHook(invocation, exitCode));
         exitCode.complete(executeCommand(invocation, List.of(arguments)));

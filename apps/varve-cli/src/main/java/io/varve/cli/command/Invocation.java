@@ -1,12 +1,15 @@
 package io.varve.cli.command;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.CountingOutputStream;
 import io.varve.cli.output.OutputFormat;
 import io.varve.cli.output.TerminalText;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,6 +29,7 @@ public final class Invocation {
 
     private final CountingOutputStream stdout;
     private final PrintWriter stderr;
+    private Supplier<Duration> age = Stopwatch.createStarted()::elapsed;
     private OutputFormat format = OutputFormat.TABLE;
     private boolean isInterruptible;
     private boolean hasSignal;
@@ -38,6 +42,15 @@ public final class Invocation {
     public Invocation(OutputStream stdout, OutputStream stderr) {
         this.stdout = new CountingOutputStream(stdout);
         this.stderr = new PrintWriter(stderr, true, StandardCharsets.UTF_8);
+    }
+
+    /** Declares that the command began with its process. */
+    public void useProcessAge() {
+        age = () -> Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+    }
+
+    Duration getAge() {
+        return age.get();
     }
 
     /** Prints progress or a diagnostic to stderr. */

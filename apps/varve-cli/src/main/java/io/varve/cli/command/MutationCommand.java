@@ -7,6 +7,7 @@ import io.varve.client.Job;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestId;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +50,13 @@ public abstract class MutationCommand extends Subcommand {
     }
 
     protected final Job newJob(Database database) {
-        return isDryRun() ? database.newJob(null, null) : database.newJob(getIdempotencyKey(), requestId);
+        String key = getIdempotencyKey();
+        return isDryRun()
+                ? database.newJob(null, null)
+                : database.newJob(
+                        key,
+                        requestId,
+                        key == null ? Duration.ZERO : getInvocation().getAge());
     }
 
     /** Calls {@link #runMutation}, and records {@code job} so that any later failure can print its identity. */

@@ -83,8 +83,7 @@ final class CommitTimes {
     }
 
     /** Returns {@code low} or a matching version below {@code high}: the last one, if the matches are consecutive. */
-    private static long searchVersions(
-            IndexView view, String name, long low, long high, Predicate<ManifestHeader> matches) {
+    static long searchVersions(IndexView view, String name, long low, long high, Predicate<ManifestHeader> matches) {
         while (high - low > 1) {
             long step = Math.max(1, (high - low) / SEARCH_FAN_OUT);
             long end = high;

@@ -134,7 +134,11 @@ public final class DatabaseImport {
     private static void finishImport(Decision decision, Request request, DatabaseEntry.Builder database) {
         String name = request.getDatabase();
         PendingImport pending = database.getPendingImport();
-        database.setDropped(false).clearPendingImport().setImportPosition(decision.getLogPosition());
+        database.setDropped(false)
+                .clearPendingImport()
+                .setImportPosition(decision.getLogPosition())
+                .setCreationTimeUs(decision.getShardTimeMicros())
+                .setImportTimeMs(decision.getWallTime().millis());
         if (database.hasUsage()) {
             // It is a time of the source shard's clock.
             database.getUsageBuilder().clearQuotaTimeUs();

@@ -45,6 +45,7 @@ public final class Databases {
         DatabaseEntry.Builder database = DatabaseEntry.newBuilder()
                 .setVersion(version)
                 .setFirstVersion(version)
+                .setCreationTimeUs(decision.getShardTimeMicros())
                 .setUsage(UsageEntry.getDefaultInstance())
                 .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
         if (previous != null) {

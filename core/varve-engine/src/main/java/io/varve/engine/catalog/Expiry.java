@@ -86,7 +86,8 @@ public final class Expiry {
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
         long beforeVersion = switch (rule.getRuleCase()) {
             case BEFORE_VERSION, RULE_NOT_SET -> rule.getBeforeVersion();
-            case KEPT_VERSION_COUNT -> database.getVersion() - rule.getKeptVersionCount() + 1;
+            case KEPT_VERSION_COUNT ->
+                Removals.findLatestVersion(view, request, database) - rule.getKeptVersionCount() + 1;
             case MIN_AGE_MS -> {
                 long nowMillis =
                         now == null ? request.getClientTimeMs() : getMinTimeMillis(now, request.getClientTimeMs());

@@ -2,15 +2,18 @@ package io.varve.engine.catalog;
 
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.ManifestHeader;
+import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
 import io.varve.engine.state.WallTime;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TagDescriptor;
 import java.util.concurrent.TimeUnit;
 
-/** Binds a drop, an expiry or a tag deletion to the database that had the name when its call began (R19). */
+/** Binds a drop, an expiry or a tag deletion to what existed when its call began (R19). */
 public final class Removals {
     private Removals() {}
 
@@ -22,32 +25,74 @@ public final class Removals {
             return;
         }
         ManifestHeader creation = Versions.readHeader(decision.getView(), name, database.getFirstVersion());
-        if (request.getLogPosition() == 0) {
-            // An expiry by age counts from the caller's time, so it selects no later version.
-            if (!request.getExpireVersions().hasMinAgeMs()
-                    && precedesByClock(decision, request, creation.getCommitTimeMs())) {
-                throw Databases.newConflict(
-                        FailureCode.VERSION_CONFLICT,
-                        name,
-                        database,
-                        "it was created after request " + request.getRequestId()
-                                + " was issued. If the caller's clock is behind, pass the result of get_log_position as log_position");
-            }
-        } else if (request.getLogPosition() < Math.max(creation.getLogPosition(), database.getImportPosition())) {
-            throw Databases.newConflict(
-                    FailureCode.VERSION_CONFLICT,
-                    name,
-                    database,
-                    "it was created after log position " + request.getLogPosition() + ", at which this call began");
+        long creationMillis = Math.max(creation.getCommitTimeMs(), database.getImportTimeMs());
+        if (precedesCreation(
+                        decision,
+                        request,
+                        Math.max(creation.getLogPosition(), database.getImportPosition()),
+                        creationMillis)
+                || hasLatePosition(request, database, creationMillis)) {
+            throw newConflict(request, database, "it");
         }
     }
 
-    /** A request that arrives promptly passes, so that a clock that is slightly behind refuses nothing. */
-    private static boolean precedesByClock(Decision decision, Request request, long creationMillis) {
-        long startMillis =
-                Math.max(RequestId.parse(request.getRequestId()).getIssueTimeMillis(), request.getClientTimeMs());
+    /** Refuses the deletion of a {@code tag} that was created after the call began. */
+    static void checkTag(Decision decision, Request request, DatabaseEntry database, TagDescriptor tag) {
+        // The position of a restored tag is from another log.
+        long position = tag.getCreateTimeMs() < database.getImportTimeMs() ? 0 : tag.getLogPosition();
+        if (precedesCreation(decision, request, position, tag.getCreateTimeMs())) {
+            throw newConflict(request, database, "tag '" + tag.getName() + "'");
+        }
+    }
+
+    /** Returns the version that was the latest at the log position of {@code request}, or now if it has none. */
+    static long findLatestVersion(IndexView view, Request request, DatabaseEntry database) {
+        long position = request.getLogPosition();
+        return position == 0 || database.getLogPosition() <= position
+                ? database.getVersion()
+                : CommitTimes.searchVersions(
+                        view,
+                        request.getDatabase(),
+                        Retention.getHorizon(database),
+                        database.getVersion() + 1,
+                        header -> header.getLogPosition() <= position);
+    }
+
+    private static boolean precedesCreation(
+            Decision decision, Request request, long creationPosition, long creationMillis) {
+        if (request.getLogPosition() != 0) {
+            return request.getLogPosition() < creationPosition;
+        }
+        long startMillis = Math.max(getIssueMillis(request), request.getClientTimeMs());
+        // A request that arrives promptly passes, so that a clock that is slightly behind refuses nothing.
         long maxDelayMillis =
                 Math.min(WallTime.TOLERANCE_MILLIS, TimeUnit.NANOSECONDS.toMillis(Requests.getTimeoutNanos(request)));
-        return startMillis < creationMillis && decision.getWallTime().getMinMillis() - startMillis > maxDelayMillis;
+        // An expiry by age counts from the caller's time, so it selects no later version.
+        return !request.getExpireVersions().hasMinAgeMs()
+                && startMillis < creationMillis
+                && decision.getWallTime().getMinMillis() - startMillis > maxDelayMillis;
+    }
+
+    /** A slow reply makes run_start too early, so the time of day must agree that the call preceded the creation. */
+    private static boolean hasLatePosition(Request request, DatabaseEntry database, long creationMillis) {
+        return request.hasRunStart()
+                && database.hasCreationTimeUs()
+                && request.getRunStart().getShardTimeUs() < database.getCreationTimeUs()
+                && getIssueMillis(request) < creationMillis;
+    }
+
+    private static long getIssueMillis(Request request) {
+        return RequestId.parse(request.getRequestId()).getIssueTimeMillis();
+    }
+
+    private static FailureException newConflict(Request request, DatabaseEntry database, String subject) {
+        String advice = request.getLogPosition() == 0
+                ? ". If the caller's clock is behind, pass the result of get_log_position as log_position"
+                : "";
+        return Databases.newConflict(
+                FailureCode.VERSION_CONFLICT,
+                request.getDatabase(),
+                database,
+                subject + " was created after this call began" + advice);
     }
 }

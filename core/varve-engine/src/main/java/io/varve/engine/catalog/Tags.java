@@ -53,6 +53,7 @@ public final class Tags {
         TagDescriptor tag = TagDescriptor.newBuilder()
                 .setName(create.getName())
                 .setVersion(create.getVersion())
+                .setLogPosition(decision.getLogPosition())
                 .setCreateTimeMs(decision.getWallTime().millis())
                 .build();
         TAGS.put(decision.getBatch(), key, tag);
@@ -60,11 +61,11 @@ public final class Tags {
     }
 
     public static Response deleteTag(Decision decision, Request request) {
-
         String name = request.getDatabase();
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
         TagDescriptor tag = getTag(
                 decision.getView(), name, database, request.getDeleteTag().getName());
+        Removals.checkTag(decision, request, database, tag);
         decision.getBatch().delete(Family.TAGS, encodeKey(name, database, tag.getName()));
         if (tag.getVersion() < Retention.getHorizon(database)) {
             ReleaseQueue.addDatabase(decision, name);

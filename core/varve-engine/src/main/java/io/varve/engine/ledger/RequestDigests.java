@@ -2,6 +2,7 @@ package io.varve.engine.ledger;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.LedgerEntry;
@@ -9,11 +10,15 @@ import io.varve.engine.format.ReceiptRecord;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.OffsetChange;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.StageBatch;
 import io.varve.protocol.v1.TableChange;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
 
 /** Digests of requests. None depends on how blocks were compressed or uploaded. Part of the storage format. */
 public final class RequestDigests {
@@ -36,19 +41,47 @@ public final class RequestDigests {
 
     /** Like {@link #digestRequest}, but equal for staged and unstaged blocks. Empty if the request needs no such digest. */
     static ByteString digestCommit(Request request) {
+        return needsCommitDigest(request) ? hashCommit(request) : ByteString.EMPTY;
+    }
+
+    private static ByteString hashCommit(Request request) {
         // A committed key and a job's arguments are compared without regard to staging.
         if (!request.hasCommit()
                 || request.getJob().hasSummary()
                 || !request.getIdempotencyKey().isEmpty()) {
             return ByteString.EMPTY;
         }
-        return hashFields(request, /* withBlockMetadata= */ false).concat(digestBlockMetadata(request));
+        return hashFields(request, change -> List.of()).concat(digestBlockMetadata(request));
+    }
+
+    /** Returns whether a staged repetition of {@code request} can be compared only by {@link #digestCommit}. */
+    private static boolean needsCommitDigest(Request request) {
+        return request.getCommit().hasTransaction()
+                || request.getCommit().getChangesList().stream()
+                        .flatMap(change -> change.getAddedBlocksList().stream())
+                        .anyMatch(block -> !block.getMetadata().isEmpty());
+    }
+
+    /** The digest that a plain commit of the staged blocks would have is known if they have no metadata. */
+    private static boolean matchesUnstaged(ByteString stored, Request request) {
+        return request.getCommit().hasTransaction()
+                && request.getCommit().getChangesList().stream()
+                        .allMatch(change -> !change.hasStagedMetadataDigest()
+                                || change.getStagedMetadataDigest()
+                                        == BlockCodec.extendMetadataDigest(0, listEmptyBlocks(change)))
+                && stored.equals(hashFields(
+                        request, change -> Iterables.concat(listEmptyBlocks(change), change.getAddedBlocksList())));
+    }
+
+    private static List<NewBlock> listEmptyBlocks(TableChange change) {
+        return Collections.nCopies(change.getStagedBlockCount(), NewBlock.getDefaultInstance());
     }
 
     static boolean matchesRequest(LedgerEntry entry, Request request) {
         return matchesJob(entry.getRequestDigest(), request)
                 || matchesDigest(entry.getRequestDigest(), digestFields(request))
-                || matchesDigest(entry.getCommitDigest(), digestCommit(request));
+                || matchesDigest(entry.getCommitDigest(), hashCommit(request))
+                || matchesUnstaged(entry.getRequestDigest(), request);
     }
 
     /** Returns whether {@code request} was computed from the same inputs as the commit of {@code receipt}. */
@@ -103,11 +136,12 @@ public final class RequestDigests {
     }
 
     private static ByteString digestFields(Request request) {
-        ByteString digest = hashFields(request, /* withBlockMetadata= */ true);
+        ByteString digest = hashFields(request, TableChange::getAddedBlocksList);
         return request.getCommit().hasTransaction() ? digest.concat(digestBlockMetadata(request)) : digest;
     }
 
-    private static ByteString hashFields(Request request, boolean withBlockMetadata) {
+    /** Includes the metadata of the blocks that {@code blockSelector} returns. */
+    private static ByteString hashFields(Request request, Function<TableChange, Iterable<NewBlock>> blockSelector) {
         HashStream128 stream = Hashing.murmur3_128().hashStream();
         stream.putInt(request.getOperationCase().getNumber()).putString(request.getIdempotencyKey());
         for (TableChange change : Requests.getChanges(request)) {
@@ -121,11 +155,9 @@ public final class RequestDigests {
                 stream.putByteArray(change.getInsertion().toByteArray())
                         .putByteArray(change.getNoInsertion().toByteArray());
             }
-            if (withBlockMetadata) {
-                change.getAddedBlocksList()
-                        .forEach(
-                                block -> stream.putByteArray(block.getMetadata().toByteArray()));
-            }
+            blockSelector
+                    .apply(change)
+                    .forEach(block -> stream.putByteArray(block.getMetadata().toByteArray()));
         }
         if (request.hasCommit()) {
             Commit commit = request.getCommit();

@@ -149,6 +149,7 @@ public final class CatalogRecords {
                 .setName(message.getName())
                 .setVersion(message.getVersion())
                 .setCreateTimeMs(message.getCreateTimeMs())
+                .setLogPosition(message.getLogPosition())
                 .build();
     }
 
@@ -157,6 +158,7 @@ public final class CatalogRecords {
                 .setName(record.getName())
                 .setVersion(record.getVersion())
                 .setCreateTimeMs(record.getCreateTimeMs())
+                .setLogPosition(record.getLogPosition())
                 .build();
     }
 }

@@ -3,9 +3,11 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -48,14 +50,40 @@ class DelayedRemovalTest extends ScenarioTestBase {
         assertThat(await(sendDrop()).hasReceipt()).isTrue();
     }
 
+    @Test
+    void dropOfIsolatedProcessSparesNewDatabase() {
+        Cancellable fault = isolateProcess(worker);
+        CompletableFuture<?> call =
+                recreateDuring(() -> cluster.newClient(worker, 0).build().dropDatabaseAsync(DATABASE));
+        fault.cancel();
+        assertThrows(VersionConflictException.class, () -> await(call));
+    }
+
+    @Test
+    void delayedTagDeletionSparesNewTag() {
+        Database other = operator.getDatabase(DATABASE);
+        await(other.createTagAsync("nightly", 0));
+        CompletableFuture<?> call = startDelayed(() -> database.deleteTagAsync("nightly"));
+        await(other.deleteTagAsync("nightly"));
+        await(other.createTagAsync("nightly", 0));
+        assertThrows(VersionConflictException.class, () -> await(call));
+    }
+
+    @Test
+    void delayedExpiryCountsFromVersionAtItsStart() {
+        await(newCommit(database, "a").commitAsync());
+        CompletableFuture<Long> call = startDelayed(() -> database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
+        await(newCommit(operator.getDatabase(DATABASE), "b").commitAsync());
+        assertThat(await(call)).isEqualTo(1);
+    }
+
     private CompletableFuture<Response> sendDrop() {
         return sendRequest(Request.newBuilder()
                 .setRequestId(generateId().toString())
                 .setDropDatabase(DropDatabase.getDefaultInstance()));
     }
 
-    /** Drops and creates the database while the network delays {@code removal}. */
-    private <T> CompletableFuture<T> recreateDuring(Supplier<CompletableFuture<T>> removal) {
+    private <T> CompletableFuture<T> startDelayed(Supplier<CompletableFuture<T>> removal) {
         messageFaults.addRule(
                 MessageFault.DELAY,
                 () -> Duration.ofSeconds(5),
@@ -63,6 +91,12 @@ class DelayedRemovalTest extends ScenarioTestBase {
                         && !message.request().getRequestId().isEmpty());
         CompletableFuture<T> call = removal.get();
         runSeconds(1);
+        return call;
+    }
+
+    /** Drops and creates the database while the network delays {@code removal}. */
+    private <T> CompletableFuture<T> recreateDuring(Supplier<CompletableFuture<T>> removal) {
+        CompletableFuture<T> call = startDelayed(removal);
         await(operator.dropDatabaseAsync(DATABASE));
         await(operator.createDatabaseAsync(DATABASE));
         await(newCommit(operator.getDatabase(DATABASE), "new").commitAsync());

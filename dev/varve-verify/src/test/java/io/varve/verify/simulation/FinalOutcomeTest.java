@@ -202,6 +202,15 @@ class FinalOutcomeTest extends ScenarioTestBase {
         assertSuperseded(transaction.commitAsync());
     }
 
+    @Test
+    void resolveStopsJobWhoseProcessHadStarted() {
+        assertCancelled(database.resolveAsync(JOB));
+        runSeconds(1);
+        assertSuperseded(
+                newCommit(database.newJob(KEY, null, Duration.ofSeconds(2)).getDatabase(), "a")
+                        .commitAsync());
+    }
+
     private void runFailingJob(Database target) {
         await(target.newJob(KEY, null)
                 .runStepsAsync(() -> CompletableFuture.failedFuture(new NumberFormatException())));

@@ -101,10 +101,12 @@ class ReplayScenarioTest extends ScenarioTestBase {
     @Test
     void savedIdComparesBlocksWhetherOrNotStaged() {
         for (boolean isFirstStaged : List.of(false, true)) {
-            RequestId id = generateId();
-            assertThat(commitBlock(id, isFirstStaged, "first").replayed()).isFalse();
-            assertThat(commitBlock(id, !isFirstStaged, "first").replayed()).isTrue();
-            assertThrows(RequestIdReusedException.class, () -> commitBlock(id, !isFirstStaged, "second"));
+            for (String metadata : List.of("", "first")) {
+                RequestId id = generateId();
+                assertThat(commitBlock(id, isFirstStaged, metadata).replayed()).isFalse();
+                assertThat(commitBlock(id, !isFirstStaged, metadata).replayed()).isTrue();
+                assertThrows(RequestIdReusedException.class, () -> commitBlock(id, !isFirstStaged, "second"));
+            }
         }
     }
 

@@ -119,9 +119,7 @@ public final class MutationOperation implements Operation, Waiter {
         }
         Request.Builder positioned =
                 request.toBuilder().setLogPosition(position.getLogStatus().getLogPosition());
-        if (hasKey) {
-            operations.computeRunStart(origin, position.getLogStatus()).ifPresent(positioned::setRunStart);
-        }
+        operations.computeRunStart(origin, position.getLogStatus()).ifPresent(positioned::setRunStart);
         request = positioned.build();
         sendMutation();
     }
