@@ -18,6 +18,8 @@ Rejected by argument: holding the directory open makes a plain unmount fail, and
 
 An absence that begins and ends inside one operation is not seen. A process that starts during the absence cannot tell it from a new store. A deleted `.staging` stopped all writes, and is now created again.
 
+A replaced disk cannot be told from an absent one. So a `file://` log zone that returns empty delays erasures until the nodes restart, as their error says. An independent review found that; it is kept, because the alternative reports an erasure over an absent volume.
+
 ## Test
 
 `AbsentVolumeTest`. All six cases failed without the fix.

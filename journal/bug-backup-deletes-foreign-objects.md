@@ -16,6 +16,8 @@ A run refuses a destination with a `cluster` object or a root. It considers only
 
 The finder's script for the moved cluster takes an open port for a started node, and the refusal comes after the ports are bound. A copy that waits for the exit passes.
 
+An independent review found that the new read stopped a node whose `file://` store had a backup in its subdirectory `backup`. The adapter now reads a directory as absent, as the others do.
+
 ## Test
 
 `BackupDestinationTest.refusesADestinationThatAlsoHoldsACluster`, `noNodeStartsOnAStoreThatAlsoHoldsABackup` and `deletesNoObjectOfAStoreUnderItsPrefix`. Each failed without the fix.

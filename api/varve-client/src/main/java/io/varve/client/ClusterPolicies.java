@@ -77,8 +77,13 @@ public final class ClusterPolicies {
     private void changeAllShards(SetPolicy change) {
         List<Database> shards = selectShardHandles();
         // The first shard goes alone, so that its request id tells whether the call had any effect (P3).
-        RequestId appliedId =
-                RequestId.parse(startChange(shards.get(0), change).awaitResult().requestId());
+        RequestId appliedId;
+        try {
+            appliedId = RequestId.parse(
+                    startChange(shards.get(0), change).awaitResult().requestId());
+        } catch (UncertainOutcomeException e) {
+            throw createPartialChangeError(shards, 0, e.request(), e);
+        }
         List<Call<CommitResult>> calls =
                 shards.stream().skip(1).map(shard -> startChange(shard, change)).toList();
         List<VarveException> errors = new ArrayList<>();
@@ -89,17 +94,21 @@ public final class ClusterPolicies {
                 errors.add(e);
             }
         }
-        if (errors.isEmpty()) {
-            return;
+        if (!errors.isEmpty()) {
+            throw createPartialChangeError(
+                    shards, shards.size() - errors.size(), RequestIdentity.ofRequestId(appliedId), errors.get(0));
         }
-        VarveException error = errors.get(0);
+    }
+
+    private static VarveException createPartialChangeError(
+            List<Database> shards, int confirmedCount, RequestIdentity firstRequest, VarveException cause) {
         String message = "Only %d of %d shards confirmed the policy change, so repeat it. %s"
-                .formatted(shards.size() - errors.size(), shards.size(), error.getMessage());
-        throw Exceptions.forMutation(
+                .formatted(confirmedCount, shards.size(), cause.getMessage());
+        return Exceptions.forMutation(
                 shards.get(0).getName(),
-                () -> RequestIdentity.ofRequestId(appliedId),
+                () -> firstRequest,
                 OutcomeClassifier.reportUncertain(
-                                Failures.newFailure(error.getCode(), message).build())
+                                Failures.newFailure(cause.getCode(), message).build())
                         .getFailure());
     }
 

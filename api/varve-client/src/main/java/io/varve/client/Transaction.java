@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * Stages any amount of data in bounded memory, and commits it as one version. Readers see none of it before that. The
+ * Stages up to 100,000 blocks in bounded memory, and commits them as one version. Readers see none before that. The
  * client renews the lease until the transaction is committed, closed or detached.
  *
  * <p>Blocks are compressed and sent in the background, so a failure surfaces in a later call. The transaction then

@@ -260,7 +260,7 @@ public final class VarveClient implements AutoCloseable {
 
         /**
          * Sets the nodes to contact, as comma-separated {@code HOST:PORT} pairs. The client discovers the others. Put
-         * the nearest first: it serves block reads and large commits.
+         * the nearest first: it serves large commits. Block reads are spread over those that lead a shard.
          */
         public Builder endpoints(String endpoints) {
             this.endpoints = Splitter.on(',')
@@ -296,7 +296,7 @@ public final class VarveClient implements AutoCloseable {
             return this;
         }
 
-        /** Fails new calls at once while pending requests hold this much memory. The default is a quarter of the heap. */
+        /** Limits the memory of pending requests. Beyond it, a new call displaces commits that wait for an overloaded node, or else fails. The default is a quarter of the heap. */
         public Builder maxPendingBytes(long maxPendingBytes) {
             checkArgument(maxPendingBytes > 0, "maxPendingBytes %s is not positive", maxPendingBytes);
             this.maxPendingBytes = maxPendingBytes;

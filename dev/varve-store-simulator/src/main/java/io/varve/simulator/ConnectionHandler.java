@@ -75,6 +75,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         } catch (S3Exception e) {
             discardRequest();
             error = e.getError();
+            scheduler.recordRefusal(error.status());
         }
         if (message instanceof LastHttpContent && error != null) {
             sendResponse(error.toResponse(), () -> {});

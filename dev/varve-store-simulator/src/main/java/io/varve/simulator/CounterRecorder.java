@@ -39,7 +39,11 @@ final class CounterRecorder {
         RowTotals totals = current.rows.computeIfAbsent(key, unused -> new RowTotals(new LongAdder(), new LongAdder()));
         totals.requestCount().increment();
         totals.byteCount().add(byteCount);
-        current.statusCounts.computeIfAbsent(status, unused -> new LongAdder()).increment();
+        recordStatus(status);
+    }
+
+    void recordStatus(int status) {
+        interval.statusCounts.computeIfAbsent(status, unused -> new LongAdder()).increment();
     }
 
     void recordOverhead(long nanos) {

@@ -140,4 +140,9 @@ final class RequestScheduler {
             }
         }
     }
+
+    /** Counts a request that was refused before it could be scheduled. */
+    void recordRefusal(int status) {
+        counters.recordStatus(status);
+    }
 }

@@ -42,7 +42,7 @@ final class ObjectFiles {
 
     Optional<StoredObject> readObject(String key, ByteRange range) throws IOException {
         Path path = root.resolve(key);
-        Optional<StoredObject> object = readFile(path, range);
+        Optional<StoredObject> object = Files.isDirectory(path) ? Optional.empty() : readFile(path, range);
         if (object.isPresent()) {
             // The writer may not have synced yet, and callers treat what they read back as durable (R1).
             Directories.syncAncestors(path, root);

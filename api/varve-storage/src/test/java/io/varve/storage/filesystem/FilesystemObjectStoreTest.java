@@ -137,4 +137,10 @@ class FilesystemObjectStoreTest {
         assertThatThrownBy(() -> ObjectStores.open(URI.create("file://data/store")))
                 .hasMessageContaining("file:///absolute/directory");
     }
+
+    @Test
+    void prefixOfAnotherKeyIsAbsent() {
+        createObject("backup/backup");
+        assertThat(store.get("backup", ByteRange.all()).join()).isEmpty();
+    }
 }

@@ -3,6 +3,7 @@ package io.varve.engine.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
+import io.varve.engine.catalog.DatabaseLineage;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.stream.Streams;
@@ -41,7 +42,10 @@ final class DatabaseBackup {
                         transfer.source(),
                         () -> ShardImage.readLatest(transfer, streams, shard)
                                 .thenCompose(image -> PreviousBackup.checkDatabase(transfer, head.footer(), image)
-                                        .thenApply(checked -> image))
+                                        .thenCompose(checked -> image.index.read(
+                                                view -> DatabaseLineage.findLastRequestId(view, next.getDatabase())))
+                                        .thenAccept(next::setLastRequestId)
+                                        .thenApply(recorded -> image))
                                 .thenCompose(image -> {
                                     PageReader reader =
                                             new PageReader(image, next.getDatabase(), next.getStartTimeMs());

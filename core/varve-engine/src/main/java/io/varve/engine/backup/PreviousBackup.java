@@ -7,6 +7,7 @@ import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.catalog.DatabaseLineage;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.index.IndexCache;
+import io.varve.engine.ledger.ImportLedger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,7 +50,7 @@ final class PreviousBackup {
         return ObjectContent.findIntact(ObjectContent.readPage(transfer.destination(), published.getPageKeys(0)))
                 .thenCompose(page -> page.isEmpty()
                         ? completedFuture(null)
-                        : checkHead(DatabaseLineage.decodeHead(published.getDatabase(), page.get()), source));
+                        : checkHead(DatabaseLineage.decodeHead(published, page.get()), source));
     }
 
     private static CompletableFuture<Void> checkHead(DatabaseLineage.Head head, ShardImage source) {
@@ -67,7 +68,8 @@ final class PreviousBackup {
     private static CompletableFuture<Void> checkHeads(List<DatabaseLineage.Head> heads, ShardImage source) {
         return source.index
                 .read(view -> heads.stream()
-                        .filter(head -> DatabaseLineage.hasDiverged(view, head))
+                        .filter(head -> DatabaseLineage.hasDiverged(
+                                view, head, () -> ImportLedger.deniesRequest(view, head.name(), head.requestId())))
                         .findFirst())
                 .thenAccept(diverged -> diverged.ifPresent(head -> {
                     throw new IllegalStateException(

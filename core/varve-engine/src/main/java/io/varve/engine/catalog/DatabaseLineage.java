@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.index.Cursor;
@@ -9,13 +10,14 @@ import io.varve.engine.state.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /** Tells a database from its namesake in a copy of the store, which has the same cluster id and its own later versions. */
 public final class DatabaseLineage {
     private static final int PAGE_DATABASE_COUNT = 100;
 
-    /** A database at the time of a backup. */
-    public record Head(String name, DatabaseEntry entry) {}
+    /** A database at the time of a backup. {@code requestId} made its version, and may be empty. */
+    public record Head(String name, DatabaseEntry entry, String requestId) {}
 
     private DatabaseLineage() {}
 
@@ -24,19 +26,31 @@ public final class DatabaseLineage {
         Cursor cursor = view.scan(Family.DATABASES, Keys.getPrefixEnd(Keys.encode(afterName)), Keys.getNamesEnd());
         List<Head> heads = new ArrayList<>();
         while (heads.size() < PAGE_DATABASE_COUNT && cursor.next()) {
-            heads.add(new Head(Keys.decodeName(cursor.getKey(), 0), Databases.DATABASES.parseValue(cursor.getValue())));
+            String name = Keys.decodeName(cursor.getKey(), 0);
+            heads.add(new Head(name, Databases.DATABASES.parseValue(cursor.getValue()), findLastRequestId(view, name)));
         }
         return heads;
     }
 
     /** Returns the head of the database whose export begins with {@code firstPage}. */
-    public static Head decodeHead(String name, BackupPage firstPage) {
+    public static Head decodeHead(BackupFooter backup, BackupPage firstPage) {
         return new Head(
-                name, Databases.DATABASES.parseValue(firstPage.getEntries(0).getValue()));
+                backup.getDatabase(),
+                Databases.DATABASES.parseValue(firstPage.getEntries(0).getValue()),
+                backup.getLastRequestId());
     }
 
-    /** Returns whether {@code view} proves that it never had the version of {@code earlier}. An expired version proves nothing. */
-    public static boolean hasDiverged(IndexView view, Head earlier) {
+    public static String findLastRequestId(IndexView view, String name) {
+        DatabaseEntry database = Databases.findEntry(view, name);
+        return database == null || database.getDropped()
+                ? ""
+                : Versions.readHeader(view, name, database.getVersion())
+                        .getRequestId()
+                        .toStringUtf8();
+    }
+
+    /** Returns whether {@code view} proves that it never had the version of {@code earlier}. For an expired version, {@code isDenied} decides. */
+    public static boolean hasDiverged(IndexView view, Head earlier, BooleanSupplier isDenied) {
         DatabaseEntry current = Databases.findEntry(view, earlier.name);
         if (earlier.entry.getDropped() || (current != null && current.hasPendingImport())) {
             return false;
@@ -45,10 +59,11 @@ public final class DatabaseLineage {
             return true;
         }
         long version = earlier.entry.getVersion();
-        return !current.getDropped()
-                && version >= Math.max(current.getFirstVersion(), Retention.getHorizon(current))
-                && Versions.readHeader(view, earlier.name, version).getCommitTimeMs()
-                        != earlier.entry.getCommitTimeMs();
+        boolean isExpired =
+                current.getDropped() || version < Math.max(Retention.getHorizon(current), current.getFirstVersion());
+        return isExpired
+                ? isDenied.getAsBoolean()
+                : Versions.readHeader(view, earlier.name, version).getCommitTimeMs() != earlier.entry.getCommitTimeMs();
     }
 
     static boolean mayContinue(DatabaseEntry earlier, DatabaseEntry current) {

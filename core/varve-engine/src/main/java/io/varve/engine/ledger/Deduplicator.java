@@ -61,6 +61,7 @@ public final class Deduplicator {
         if (id != null) {
             LedgerEntry.Builder entry = LedgerEntry.newBuilder()
                     .setRequestDigest(RequestDigests.digestRequest(request))
+                    .setIsPrefixPolicy(request.getSetPolicy().hasDatabasePrefix())
                     .setCommitDigest(RequestDigests.digestCommit(request))
                     .setResponse(ResultRecords.toRecord(redactOffsets(response)))
                     .setIdempotencyKey(response.hasFailure() ? request.getIdempotencyKey() : "");

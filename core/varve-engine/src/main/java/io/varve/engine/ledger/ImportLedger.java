@@ -16,12 +16,15 @@ public record ImportLedger(Decision decision, String database) implements Databa
 
     @Override
     public boolean deniesCommit(Manifest manifest) {
-        IndexView view = decision.getView();
+        return deniesRequest(decision.getView(), database, manifest.getRequestId());
+    }
 
-        if (manifest.getRequestId().isEmpty()) {
+    /** Returns whether {@code requestId}, which may be empty, provably never ran in this store. */
+    public static boolean deniesRequest(IndexView view, String database, String requestId) {
+        if (requestId.isEmpty()) {
             return false;
         }
-        RequestId id = RequestId.parse(manifest.getRequestId());
+        RequestId id = RequestId.parse(requestId);
         return RequestLedger.isCovered(view, id)
                 && id.getIssueTimeMillis() >= ShardCounter.RESTORE_HORIZON.get(view)
                 && RequestLedger.findEntry(view, database, id) == null;

@@ -9,6 +9,7 @@ import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.RestoreTimes;
 import io.varve.engine.state.ResultRecords;
@@ -173,6 +174,12 @@ public final class Outcomes {
                     view, unnamed, entry.getResponse().getTransaction().getId(), clock);
         }
         RequestLedger.requireRestoredJob(view, request, entry);
+        if (entry != null && entry.getIsPrefixPolicy() && entry.getResponse().hasReceipt()) {
+            throw new FailureException(
+                    FailureCode.LEDGER_EXPIRED,
+                    "Request " + id
+                            + " changed a prefix policy on one shard, which has no record of the others; repeat the change");
+        }
         if (key.isEmpty() && entry != null) {
             key = entry.getIdempotencyKey();
         }

@@ -145,4 +145,27 @@ class BackupDestinationTest extends BackupTestBase {
 
         assertThat(readObjects(backupTestbed).keySet()).containsAll(foreignKeys);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", DATABASE})
+    void onlyTheOriginalReplacesABackupWhoseVersionHasExpired(String scope) {
+        ShardFixture copy = copyStore();
+        leader.execute(fixture.newCommit("first"));
+        createBackup(scope);
+        TestNode copyLeader = copy.startLeader();
+        IntStream.range(0, 3).forEach(index -> {
+            replaceTable(copy, copyLeader);
+            replaceTable(fixture, leader);
+        });
+        Testbed destination = copyBackup(backupTestbed, ClusterBackupTest.newTestbed(copy));
+
+        assertThatThrownBy(() -> copy.environment.await(Backup.createBackup(
+                        copy.connectStore(),
+                        destination.connectStore("backup"),
+                        scope,
+                        copy.environment,
+                        newProgress())))
+                .hasMessageContaining("use another URI");
+        assertThat(createBackup(scope).copiedObjectCount()).isPositive();
+    }
 }

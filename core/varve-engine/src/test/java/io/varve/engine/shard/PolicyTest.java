@@ -13,6 +13,7 @@ import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SetPolicy;
 import io.varve.protocol.v1.StoredRange;
@@ -210,6 +211,19 @@ class PolicyTest {
         fixture.environment.runFor(Duration.ofMinutes(1));
 
         assertThat(getHorizon()).isEqualTo(1);
+    }
+
+    @Test
+    void oneShardDoesNotReportAPrefixPolicyAsCommitted() {
+        Request.Builder change = fixture.newRequest()
+                .setSetPolicy(SetPolicy.newBuilder().setDatabasePrefix("ac").setSettings(retainMinutes(1)));
+        leader.execute(change);
+
+        assertThat(leader.execute(change).getReplayed()).isTrue();
+        assertThat(leader.execute(change.setResolve(Resolve.getDefaultInstance()))
+                        .getFailure()
+                        .getMessage())
+                .contains("repeat the change");
     }
 
     private static PolicySettings.Builder retainMinutes(int minuteCount) {

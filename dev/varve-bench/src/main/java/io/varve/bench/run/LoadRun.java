@@ -97,6 +97,7 @@ public final class LoadRun {
                     IntStream.range(0, spec.traffic().databaseCount()).mapToObj(spec::getDatabaseName));
             scenario.prepareRun(deployment, directory);
             Measurement measurement = measureLoad(deployment);
+            deployment.getSimulators().forEach(StoreUsage::checkNotFull);
             scenario.runAfterLoad(deployment);
             Report memory = NodeMemory.measureNodes(
                     deployment.findLocalCluster().map(LocalCluster::getNodes).orElse(List.of()));

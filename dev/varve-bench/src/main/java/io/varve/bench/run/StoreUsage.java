@@ -1,5 +1,7 @@
 package io.varve.bench.run;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.Window;
 import io.varve.bench.report.Report;
@@ -8,6 +10,7 @@ import io.varve.simulator.Counters;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
 import io.varve.simulator.SimulatorControl;
+import java.net.URI;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -15,6 +18,8 @@ import java.util.stream.Stream;
 
 /** The requests that the simulators counted during the measured window. Without a simulator, each figure is NaN. */
 final class StoreUsage {
+    private static final int INSUFFICIENT_STORAGE_STATUS = 507;
+
     // S3 Express One Zone in us-east-1 charges for requests and for their bytes.
     private static final double ZONE_USD_PER_MILLION_WRITES = 1.13;
     private static final double ZONE_USD_PER_MILLION_READS = 0.03;
@@ -104,5 +109,18 @@ final class StoreUsage {
 
     private static List<Counters> readCounters(List<SimulatorControl> simulators) {
         return simulators.stream().map(SimulatorControl::getCounters).toList();
+    }
+
+    /** The figures of a run on a full store would look like a collapse of the cluster. */
+    static void checkNotFull(URI simulator) {
+        long refusalCount = new SimulatorControl(simulator)
+                .getCounters()
+                .statusCounts()
+                .getOrDefault(INSUFFICIENT_STORAGE_STATUS, 0L);
+        checkState(
+                refusalCount == 0,
+                "The run is invalid: the memory of the store simulator %s was full, and it refused %s writes; shorten the run, or use --store-on-disk",
+                simulator,
+                refusalCount);
     }
 }
