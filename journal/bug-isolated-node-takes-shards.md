@@ -16,6 +16,8 @@ The first connection failure now pings all targets, and their answers count from
 
 The first version failed `StandbyTest.newStandbyIsReadyForSecondFailure` with 4 s, because the survivor of two successive kills was a minority. A member whose exit a majority has confirmed now counts for no side.
 
+Other random node ids then exposed an older fault in `PartitionTest`. A candidate holds its probes of a leader for 200 ms, so their answers kept missing a round of 300 ms, and a majority of six in ten went unnoticed. A round that asks witnesses now also pings those leaders.
+
 `slowWitnessDoesNotDelayTakeoverFromKilledLeader` runs for 100 ms again. It passed with that limit before this change too.
 
 ## Test

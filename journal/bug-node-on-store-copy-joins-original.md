@@ -16,14 +16,14 @@ R17. A node id is new at each start, so the record of a node on the copy exists 
 
 The copy's node still finds the original's nodes in its records and roots. It neither forwards to nor reports a node with which no entries were exchanged. Otherwise the copy's clients would commit to the original.
 
-A node of 0.3.0 checks nothing, so a new node introduces itself to one only after it has seen that node's record change. A store that is continuously overwritten from a running 0.3.0 cluster defeats that. Requests without a sender are accepted only while a member is of 0.3.0.
+A node of 0.3.0 checks nothing, so a new node introduces itself to one only after that node has found its record and probed it. The first version trusted a record that changed, and an independent review defeated that with a replicated bucket. Requests without a sender are accepted only while a member is of 0.3.0.
 
 Rejected by argument: answering an unknown sender as a wrong receiver. A paused node whose record was deleted would take all its peers for dead.
 
 ## Test
 
-`IdentityScenarioTest.nodeOnCopyDoesNotJoinOriginal`, which fails without the checks, and a rule mutation. On real processes, a copy stayed apart with 0.3.0 on either side. A rolling upgrade of three nodes under clients of both releases had 6,883 commits, of which none failed and the slowest took 346 ms.
+`IdentityScenarioTest.nodeOnCopyDoesNotJoinOriginal`, which fails without the checks, and a rule mutation. With the first version on real processes, a copy stayed apart with 0.3.0 on either side. A rolling upgrade of three nodes under clients of both releases had 6,883 commits, of which none failed and the slowest took 346 ms.
 
 ## Cost
 
-Three protocol fields, and one read for an unknown sender. The first upgraded node started in 2.8 s and the others in 2.2 s, in one run.
+Three protocol fields, and one read for an unknown sender. The first upgraded node waits for another's listing, for up to 15 s.

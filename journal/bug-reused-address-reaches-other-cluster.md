@@ -18,6 +18,8 @@ A client keeps its first cluster for its lifetime, and sends no mutation before 
 
 Release 0.3.0 includes unknown fields in the digest of some mutations, so no mutation for such a node has a receiver. A denial of the token is final only when no other node is left.
 
+An independent review found five faults in the first version. An idle client refused learned nodes that had restarted, so it now accepts them by store id when no other node answers. A client forgot a changed store URI, so it now keeps each address's last responder. A client that had met only nodes of 0.3.0 never learned the store id, so responses to its mutations name the responder too. Behind a load balancer, answers of the cluster's own 0.3.0 nodes were discarded. And a foreign `PERMISSION_DENIED` was final, so a probe now confirms the node first.
+
 Callers that name no cluster are covered by an extension of R8: the `cluster` object has its creation time, and an older id is uncertain. The creation of a database is exempt, because a program that starts with its cluster begins with it. The history checker had to learn this outcome, since the workload shares ids between skewed clocks.
 
 ## Test

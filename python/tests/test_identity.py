@@ -31,9 +31,11 @@ def former_leader(node: ScriptedNode, monkeypatch: pytest.MonkeyPatch) -> Iterat
     other.server.stop(None).wait()
 
 
-@pytest.mark.parametrize("foreign_response", ["WRONG_CLUSTER", "UNAUTHENTICATED", "RECEIPT", "DATABASE_NOT_FOUND"])
+@pytest.mark.parametrize(
+    "foreign_response", ["WRONG_CLUSTER", "PERMISSION_DENIED", "UNAUTHENTICATED", "RECEIPT", "DATABASE_NOT_FOUND"]
+)
 def test_other_cluster_settles_no_call(node: ScriptedNode, former_leader: ScriptedNode, foreign_response: str) -> None:
-    former_leader.scripts["commit"] = foreign_response
+    former_leader.scripts.update(commit=foreign_response, get_cluster_status="WRONG_CLUSTER")
     with varve.connect(node.address) as client:
         # The client uses the leader once its connection is ready.
         while not former_leader.requests["commit"]:

@@ -14,15 +14,19 @@ class ClusterBinding:
         self._cluster_id = self._store_id = ""
         # What the cluster has reported for each address. None denotes a node of release 0.3.0.
         self._nodes: dict[str, NodeIdentity | None] = {}
+        self._responders: dict[str, NodeIdentity] = {}
 
-    def set_receiver(self, request: Request, address: str) -> None:
+    def set_receiver(self, request: Request, address: str, is_last_resort: bool) -> None:
         request.ClearField("receiver")
         node = self._nodes.get(address, NodeIdentity())
+        if address not in self._nodes:
+            # An endpoint that no node advertises may be a load balancer for any of them.
+            node = None if None in self._nodes.values() else self._responders.get(address, node)
         if self._store_id and node is not None:
             request.receiver.cluster_id = self._cluster_id
             request.receiver.node_id = node.node_id
-            # Only an endpoint is trusted after a restart that no other node has reported. Two stores can have one URI.
-            if address in self._endpoints or not node.node_id:
+            # Two stores can have one URI, so an endpoint must report a restart at a learned address, if any answers.
+            if address in self._endpoints or not node.node_id or is_last_resort:
                 request.receiver.store_id = node.store_id or self._store_id
         elif not request.request_id:
             # A node of release 0.3.0 includes unknown fields in the digest of a mutation.
@@ -34,11 +38,17 @@ class ClusterBinding:
             return self._describe_mismatch(address)
         if response.HasField("responder") or _reports_cluster_state(response):
             if not (request.receiver.store_id or request.receiver.node_id):
+                if response.HasField("responder") and address in self._nodes:
+                    self._nodes[address] = self._nodes[address] or NodeIdentity()
                 if not self._try_bind(response):
-                    return self._describe_mismatch(address)
+                    return self._describe_mismatch(address, was_executed=not request.HasField("receiver"))
             elif not response.HasField("responder"):
                 message = f"The node at {address} did not confirm that it belongs to the cluster"
                 return create_failure_response(failures.CONNECTION_LOST, message)
+            else:
+                (self._nodes if address in self._nodes else self._responders)[address] = NodeIdentity(
+                    store_id=response.responder.store_id, node_id=response.responder.node_id
+                )
             self._record_nodes(response)
         return response
 
@@ -64,9 +74,9 @@ class ClusterBinding:
             node = self._nodes[address] = self._nodes.get(address) or NodeIdentity()
             node.node_id = node_id
 
-    def _describe_mismatch(self, address: str) -> Response:
+    def _describe_mismatch(self, address: str, was_executed: bool = False) -> Response:
         return create_failure_response(
-            failures.UNREACHABLE,
+            failures.CONNECTION_LOST if was_executed else failures.UNREACHABLE,
             f"Cannot reach cluster {self._cluster_id} at {address}: another cluster or store answers there. "
             "After a restore or a move of the store, create a new client",
         )

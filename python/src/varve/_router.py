@@ -28,6 +28,10 @@ class Reply(NamedTuple):
     has_uncertain_attempt: bool
 
 
+def _create_probe() -> Request:
+    return Request(get_cluster_status=GetClusterStatus(filter=ShardFilter()))
+
+
 class Router:
     """Any node accepts any request, so a request goes to its leader only if that connection is ready."""
 
@@ -74,7 +78,7 @@ class Router:
             return Reply(create_failure_response(failures.INVALID_ARGUMENT, message), False)
         if not self._binding.is_bound and not request.HasField("get_cluster_status"):
             # Otherwise the client could not tell in which cluster an unanswered attempt ran.
-            probe = Request(get_cluster_status=GetClusterStatus(filter=ShardFilter()))
+            probe = _create_probe()
             status, _ = await self.send_request(probe, deadline)
             if status.HasField("failure"):
                 is_uncertain = status.failure.outcome_class == failures.UNCERTAIN
@@ -124,9 +128,15 @@ class Router:
         self, connection: Connection, request: Request, size: int, timeout_seconds: float
     ) -> Response:
         address = connection.address
-        self._binding.set_receiver(request, address)
+        self._binding.set_receiver(request, address, self._failed_addresses.issuperset(self._endpoints))
         response = await connection.send_request(request, size, timeout_seconds)
         response = self._binding.verify_response(request, address, response)
+        if response.failure.code == failures.PERMISSION_DENIED and not request.HasField("get_cluster_status"):
+            # A node authorizes a request before it checks the receiver, but it answers the probe of any token.
+            probe = _create_probe()
+            status = await self._send_attempt(connection, probe, probe.ByteSize(), timeout_seconds)
+            if status.HasField("failure"):
+                response = create_failure_response(failures.UNREACHABLE, status.failure.message)
         if response.failure.code not in (failures.UNREACHABLE, failures.UNAUTHENTICATED):
             self._failed_addresses.discard(address)
             return response

@@ -45,7 +45,8 @@ final class IdentityCheck {
                 .clearReceiver()
                 .setMinIssueTimeMs(computeMinIssueTime(request))
                 .build());
-        return request.hasReceiver()
+        // A client library sends its clock with every mutation, but no receiver to a node that it knew as one of 0.3.0.
+        return request.hasReceiver() || (request.hasClientTimeMs() && !request.hasInternal())
                 ? result.thenApply(
                         response -> response.toBuilder().setResponder(self).build())
                 : result;

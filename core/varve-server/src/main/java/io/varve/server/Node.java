@@ -70,10 +70,13 @@ public final class Node implements RequestHandler, MonitoredNode {
                 shardCount);
         Environment environment = runtime.environment();
         id = HexFormat.of().toHexDigits(environment.getRandom().nextLong());
-        StoreLocation location =
-                StoreLocation.resolveUri(storeUri, options.engineOptions().logStores());
-        String storeId = StoreLocation.computeStoreId(location.uri());
         KnownNodes knownNodes = new KnownNodes();
+        StoreLocation location = new StoreLocation(
+                StoreLocation.resolveUri(storeUri),
+                id,
+                options.engineOptions().logStores(),
+                writerId -> options.adoptsZonalLog() || knownNodes.hasVerified(writerId));
+        String storeId = StoreLocation.computeStoreId(location.uri());
         peerVerifier = new PeerVerifier(id, knownNodes);
         identityCheck = new IdentityCheck(
                 NodeIdentity.newBuilder()

@@ -16,6 +16,7 @@ import java.util.OptionalInt;
  * @param pendingRequestBytes a quarter of the memory pool, which holds requests, unread responses and memory tables
  * @param failureTimeout how long a leader may leave a probe unanswered before its standby takes over
  * @param storeUri the URI that the cluster status reports, or an empty string
+ * @param adoptsZonalLog whether the operator states that the store is no copy, so that all zonal streams that it names are its own
  */
 public record NodeOptions(
         OptionalInt shardCount,
@@ -25,7 +26,8 @@ public record NodeOptions(
         long pendingRequestBytes,
         Duration failureTimeout,
         PlacementOptions placementOptions,
-        String storeUri) {
+        String storeUri,
+        boolean adoptsZonalLog) {
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final NodeOptions DEFAULT = builder().build();
 
@@ -58,7 +60,8 @@ public record NodeOptions(
                 pendingRequestBytes,
                 failureTimeout,
                 placementOptions,
-                storeUri);
+                storeUri,
+                adoptsZonalLog);
     }
 
     public static Builder builder() {
@@ -79,12 +82,18 @@ public record NodeOptions(
 
         private PlacementOptions placementOptions = PlacementOptions.DEFAULT;
         private String storeUri = "";
+        private boolean adoptsZonalLog;
 
         private Builder() {}
 
         public Builder storeUri(String uri) {
             // A third-party adapter may take credentials as user information.
             storeUri = uri.replaceFirst("^([^/]*//)[^/]*@", "$1");
+            return this;
+        }
+
+        public Builder adoptsZonalLog(boolean value) {
+            adoptsZonalLog = value;
             return this;
         }
 
@@ -132,7 +141,8 @@ public record NodeOptions(
                     pendingRequestBytes,
                     failureTimeout,
                     placementOptions,
-                    storeUri);
+                    storeUri,
+                    adoptsZonalLog);
         }
     }
 }

@@ -8,6 +8,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
+import io.varve.protocol.security.Token;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.PeerResponse;
@@ -22,9 +23,13 @@ import io.varve.server.rpc.GuardedHandler;
 import io.varve.server.rpc.RpcServer;
 import io.varve.server.rpc.UnreadResponses;
 import io.varve.server.security.Authorizer;
+import io.varve.server.security.Permission;
 import io.varve.server.security.SecurityConfig;
 import io.varve.server.security.ServerSecurity;
 import io.varve.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -97,6 +102,7 @@ public final class NodeServer implements AutoCloseable {
             server.bindAddresses(addresses, securityConfig);
             if (!securityConfig.peerCredentials().equals(Credentials.NONE)) {
                 server.verifyOwnCredentials();
+                server.verifyOwnToken(securityConfig.peerCredentials());
             }
             server.startNode(store, options);
             return server;
@@ -145,6 +151,25 @@ public final class NodeServer implements AutoCloseable {
                 !error.contains(GrpcTransport.TLS_FAILURE_PREFIX) && !error.contains(GrpcTransport.DENIAL_PREFIX),
                 "Other nodes would refuse this node's certificate or node token. %s",
                 error);
+    }
+
+    /** Covers a node whose advertised address is not reachable yet. */
+    private void verifyOwnToken(Credentials credentials) {
+        Token token;
+        try {
+            token = credentials.tokenFile() == null
+                    ? credentials.token()
+                    : Token.parse(Files.readString(credentials.tokenFile()));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the node token file " + credentials.tokenFile(), e);
+        }
+        checkArgument(
+                security.getAuthenticator()
+                        .authenticateCaller(token == null ? null : "Bearer " + token.getSecret())
+                        .get()
+                        .filter(grant -> grant.permission().includes(Permission.NODE))
+                        .isPresent(),
+                "Other nodes would refuse this node's token: the grants file gives it no node permission");
     }
 
     private void startNode(ObjectStore store, NodeOptions options) {

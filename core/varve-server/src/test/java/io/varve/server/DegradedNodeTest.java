@@ -77,6 +77,7 @@ class DegradedNodeTest {
             for (int index : List.of(1, 2)) {
                 PeerRequest.Builder gossip = PeerRequest.newBuilder()
                         .setReceiverId(cluster.getProcess(index).node.getId())
+                        .setSenderId(cluster.getProcess(3 - index).node.getId())
                         .setGossip(suspicion);
                 cluster.callNode(index, Request.newBuilder().setPeer(gossip).build());
             }

@@ -10,9 +10,19 @@ import io.varve.client.Database;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.security.Credentials;
+import io.varve.protocol.security.Token;
+import io.varve.server.security.Grant;
+import io.varve.server.security.GrantsFile;
+import io.varve.server.security.Permission;
+import io.varve.server.security.SecurityConfig;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.memory.MemoryObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -162,5 +172,22 @@ class NodeServerTest {
                 HostAndPort.fromString("127.0.0.1:0"),
                 null,
                 NodeOptions.builder().shardCount(shardCount).build());
+    }
+
+    @Test
+    void refusesRevokedTokenAlthoughAdvertisedAddressIsUnreachable(@TempDir Path grantsDirectory) throws IOException {
+        Path grantsFile = grantsDirectory.resolve("grants.json");
+        GrantsFile.addGrant(grantsFile, Token.generate(), Grant.forAllDatabases("nodes", Permission.NODE));
+        SecurityConfig config =
+                new SecurityConfig(null, null, grantsFile, Credentials.NONE.withToken(Token.generate()), false);
+        try (Socket unconnected = new Socket()) {
+            unconnected.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            NodeAddresses addresses =
+                    NodeAddresses.resolve("127.0.0.1:0", null, "127.0.0.1:" + unconnected.getLocalPort());
+
+            assertThatThrownBy(() -> NodeServer.start(new MemoryObjectStore(), addresses, config, NodeOptions.DEFAULT)
+                            .close())
+                    .hasMessageContaining("no node permission");
+        }
     }
 }

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,23 +16,20 @@ import java.util.regex.Pattern;
  *
  * @param uri empty if the store was not opened by URI
  * @param logStores the zones that the process was configured with
+ * @param isOwnWriter whether the node with this id is known to have used this store. The id is empty for a stream of release 0.3.0
  */
-public record StoreLocation(String uri, List<String> logStores) {
-    public static final StoreLocation UNKNOWN = new StoreLocation("", List.of());
+public record StoreLocation(String uri, String nodeId, List<String> logStores, Predicate<String> isOwnWriter) {
+    /** For a process without a node, which has no other store. */
+    public static final StoreLocation UNKNOWN = new StoreLocation("", "", List.of(), writerId -> true);
 
     private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
     /** Resolves the symbolic links in a {@code file} URI, whose directory must exist. */
-    public static StoreLocation resolveUri(String uri, List<String> logStores) {
+    public static String resolveUri(String uri) {
         try {
-            return new StoreLocation(
-                    uri.startsWith("file:")
-                            ? Path.of(URI.create(uri).getPath())
-                                    .toRealPath()
-                                    .toUri()
-                                    .toString()
-                            : uri,
-                    logStores);
+            return uri.startsWith("file:")
+                    ? Path.of(URI.create(uri).getPath()).toRealPath().toUri().toString()
+                    : uri;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot resolve the directory of store '" + uri + "'", e);
         }

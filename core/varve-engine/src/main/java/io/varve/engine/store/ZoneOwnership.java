@@ -48,30 +48,37 @@ public final class ZoneOwnership {
         this.location = location;
     }
 
-    /** Returns the owner of the streams that this process writes. */
-    public String getOwnerUri() {
-        return location.uri();
+    /** Returns a footer that names this process as a stream's owner. */
+    public ZonesFooter.Builder newFooter() {
+        return ZonesFooter.newBuilder().setOwnerUri(location.uri()).setWriterNodeId(location.nodeId());
     }
 
     /** Returns the access to the stream with {@code zones}. The future completes on the event loop of the main {@code store}. */
     public CompletableFuture<Access> findAccess(StoreClient store, ZonesFooter zones) {
-        boolean isConfigured = zones.getZonesList().stream()
-                .anyMatch(zone -> location.logStores().contains(zone.getUri()));
-        if (!zones.hasOwnerUri()) {
-            return CompletableFuture.completedFuture(isConfigured ? Access.DELETE : Access.SEAL);
-        }
-        if (StoreLocation.computeStoreId(zones.getOwnerUri()).equals(StoreLocation.computeStoreId(location.uri()))) {
+        if (location.isOwnWriter().test(zones.getWriterNodeId())) {
             return CompletableFuture.completedFuture(Access.DELETE);
         }
-        return checkOwner(store, zones.getOwnerUri())
-                .thenApplyAsync(
-                        state -> switch (state) {
-                            case THIS_STORE -> Access.DELETE;
-                            case OTHER_STORE -> Access.READ;
-                            case NO_CLUSTER -> isConfigured ? Access.DELETE : Access.READ;
-                            case UNREACHABLE -> isConfigured ? Access.SEAL : Access.READ;
-                        },
-                        store.getEventLoop());
+        if (!zones.hasOwnerUri()) {
+            return CompletableFuture.completedFuture(Access.SEAL);
+        }
+        boolean isConfigured = zones.getZonesList().stream()
+                .anyMatch(zone -> location.logStores().stream().anyMatch(uri -> isSameLocation(uri, zone.getUri())));
+        // A file URI that is absent here may exist on another host.
+        boolean isLocalPath = zones.getOwnerUri().startsWith("file:");
+        CompletableFuture<OwnerState> ownerState = isSameLocation(zones.getOwnerUri(), location.uri())
+                ? CompletableFuture.completedFuture(OwnerState.THIS_STORE)
+                : checkOwner(store, zones.getOwnerUri()).thenApplyAsync(state -> state, store.getEventLoop());
+        return ownerState.thenApply(state -> switch (state) {
+            // One name can resolve to a copy in another environment.
+            case THIS_STORE -> isConfigured ? Access.DELETE : Access.SEAL;
+            case OTHER_STORE -> Access.READ;
+            case NO_CLUSTER -> !isConfigured ? Access.READ : isLocalPath ? Access.SEAL : Access.DELETE;
+            case UNREACHABLE -> isConfigured ? Access.SEAL : Access.READ;
+        });
+    }
+
+    private static boolean isSameLocation(String firstUri, String secondUri) {
+        return StoreLocation.computeStoreId(firstUri).equals(StoreLocation.computeStoreId(secondUri));
     }
 
     private synchronized CompletableFuture<OwnerState> checkOwner(StoreClient store, String uri) {

@@ -97,8 +97,7 @@ public final class StreamZones {
     }
 
     static CompletableFuture<Void> writeZones(StoreClient store, long streamId, List<Zone> zones) {
-        ZonesFooter.Builder builder =
-                ZonesFooter.newBuilder().setOwnerUri(store.getZoneOwnership().getOwnerUri());
+        ZonesFooter.Builder builder = store.getZoneOwnership().newFooter();
         zones.forEach(zone -> builder.addZonesBuilder().setUri(zone.uri()).setMarker(zone.marker()));
         ZonesFooter footer = builder.build();
         String key = StreamLayout.getZonesKey(streamId);
@@ -120,23 +119,33 @@ public final class StreamZones {
                         .toList());
     }
 
-    /** R18: returns what this process may change in the zones of {@code streamId}. */
+    /** R18: returns what this process may change in the zones of {@code streamId}, and warns unless it may delete. */
     static CompletableFuture<ZoneOwnership.Access> findAccess(StoreClient store, long streamId) {
         return readFooter(store, streamId)
-                .thenCompose(footer -> store.getZoneOwnership().findAccess(store, footer));
+                .thenCompose(footer -> store.getZoneOwnership().findAccess(store, footer))
+                .thenApply(access -> {
+                    if (access != ZoneOwnership.Access.DELETE) {
+                        LOGGER.warn(
+                                "The zones keep the segments under '{}', and erasures wait for them, because this store may be a copy. If it is none, restart the nodes with --adopt-zonal-log",
+                                StreamLayout.getSlotPrefix(streamId));
+                    }
+                    return access;
+                });
     }
 
     /** R18: fails unless this process may write seals to the zones of {@code streamId}. */
     static CompletableFuture<Void> requireSealAccess(StoreClient store, long streamId) {
         return readFooter(store, streamId)
-                .thenCompose(footer -> findAccess(store, streamId).thenAccept(access -> {
-                    if (access == ZoneOwnership.Access.READ) {
-                        throw new CorruptObjectException(
-                                StreamLayout.getZonesKey(streamId),
-                                "names a zonal log of the store '" + footer.getOwnerUri()
-                                        + "', which a copy of that store must not change. If the store was moved, delete the object 'cluster' at its old URI, and give the nodes its --log-store options");
-                    }
-                }));
+                .thenCompose(footer -> store.getZoneOwnership()
+                        .findAccess(store, footer)
+                        .thenAccept(access -> {
+                            if (access == ZoneOwnership.Access.READ) {
+                                throw new CorruptObjectException(
+                                        StreamLayout.getZonesKey(streamId),
+                                        "names a zonal log of the store '" + footer.getOwnerUri()
+                                                + "', which a copy of that store must not change. If the store was moved, delete the object 'cluster' at its old URI, and give the nodes its --log-store options");
+                            }
+                        }));
     }
 
     static CompletableFuture<List<String>> readUris(StoreClient store, long streamId) {

@@ -144,6 +144,16 @@ final class FailureDetector {
         }
     }
 
+    /** The next held probe of a leader can begin too late to be answered within the round that began at {@code startMillis}. */
+    private void pingHeldTargets(long startMillis) {
+        targets.values().stream()
+                .filter(target -> target.rate == ProbeRate.CANDIDATE
+                        && target.answeredStartMillis < startMillis
+                        && !target.isDisconnected()
+                        && !isUnresponsive(target.node.getId()))
+                .forEach(Target::sendPing);
+    }
+
     private void detectOwnPause() {
         long nowMillis = loop.getUptimeMillis();
         if (nowMillis - lastTickMillis > PAUSE_THRESHOLD_MILLIS) {
@@ -364,7 +374,10 @@ final class FailureDetector {
                     view,
                     node,
                     (isShort ? 1 : MAX_TIMEOUT_FACTOR) * timeoutMillis + getGraceMillis(),
-                    this::chooseWitnesses,
+                    () -> {
+                        pingHeldTargets(startMillis);
+                        return chooseWitnesses();
+                    },
                     this::recordDisconnect,
                     result -> finishRound(result, startMillis, member));
             pendingStep = round::cancel;

@@ -29,6 +29,7 @@ public final class Heartbeat {
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final long HEALTHY_LATENCY_MILLIS = 500;
     private static final long IMPAIRED_LATENCY_MILLIS = 2000;
+    private static final long WRITE_ERROR_MILLIS = 1000;
     /** After an outage, nodes recover at different times. The first must not take the shards of the others. */
     private static final long RECOVERY_MILLIS = 15_000;
 
@@ -42,6 +43,7 @@ public final class Heartbeat {
     private long confirmedCount;
     private long startMillis;
     private long healthyFromMillis;
+    private long writeErrorEndMillis;
     private boolean isStopped;
 
     Heartbeat(ControlLoop loop, ClusterView view, StoreClient store) {
@@ -86,6 +88,14 @@ public final class Heartbeat {
     /** Writes the record, and returns whether that write and all recent ones were fast, and few requests failed. */
     public CompletableFuture<Boolean> verifyStoreHealth() {
         return writeRecord().thenApply(ignored -> loop.getUptimeMillis() >= healthyFromMillis && !hasRecentFailures());
+    }
+
+    /** Returns whether a call within the last second has found that the latest write failed. */
+    public boolean checkWriteErrors() {
+        if (store.getWriteFailures().findLastError() != null) {
+            writeErrorEndMillis = loop.getUptimeMillis() + WRITE_ERROR_MILLIS;
+        }
+        return loop.getUptimeMillis() < writeErrorEndMillis;
     }
 
     public boolean hasRecentFailures() {

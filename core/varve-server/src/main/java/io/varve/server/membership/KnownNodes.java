@@ -53,6 +53,11 @@ public final class KnownNodes {
         return !storeId.isEmpty() && storeIds.contains(storeId);
     }
 
+    /** Returns whether node {@code id} was verified or, if {@code id} is empty, any node of release 0.3.0. */
+    public boolean hasVerified(String id) {
+        return id.isEmpty() ? storeIds.contains("") : findVerifiedNode(id).isPresent();
+    }
+
     /** Returns whether a member is of release 0.3.0, whose requests name neither their sender nor their receiver. */
     public boolean hasLegacyMember() {
         return !legacyMemberIds.isEmpty();

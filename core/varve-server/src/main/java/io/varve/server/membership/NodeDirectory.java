@@ -39,7 +39,7 @@ final class NodeDirectory {
     private final StoreClient store;
     private final Heartbeat heartbeat;
     private final Map<String, Observation> observations = new TreeMap<>();
-    /** Nodes of release 0.3.0, which verify no peer. Each becomes a member when its record changes, as a copy's never does. */
+    /** Nodes of release 0.3.0, which verify no peer. Each becomes a member when it has found this node's record, and probes it. */
     private final Set<String> unverifiedIds = new TreeSet<>();
 
     /** Those of {@link #unverifiedIds} that may be running, and whose shards this node must therefore not claim yet. */
@@ -156,10 +156,7 @@ final class NodeDirectory {
     private void updateObservation(String id, Observation observation, Optional<NodeRecord> record) {
         if (record.isPresent() && record.get().getSequence() != observation.sequence) {
             observation.hasChanged |= observation.sequence != 0;
-            if (observation.hasChanged && view.getMember(id) == null) {
-                view.mergeMember(
-                        Member.newBuilder().setNode(record.get().getNode()).build());
-            }
+
             observation.sequence = record.get().getSequence();
             observation.changeMillis = loop.getUptimeMillis();
             observation.ownHeartbeatCount = heartbeat.getConfirmedCount();

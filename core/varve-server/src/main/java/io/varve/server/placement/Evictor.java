@@ -26,7 +26,7 @@ final class Evictor {
     private static final int NODES_PER_EVICTION = 4;
 
     /** After this long, even the risk of overloading the rest is better than waiting. */
-    private static final long MAX_IMPAIRMENT_MILLIS = 8000;
+    static final long MAX_IMPAIRMENT_MILLIS = 8000;
 
     private static final long RETRY_MILLIS = 500;
 

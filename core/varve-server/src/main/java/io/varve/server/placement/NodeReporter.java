@@ -85,7 +85,7 @@ final class NodeReporter {
     boolean isStoreImpaired() {
         return loop.getThreadPressure().getLevel() < 1
                 ? isLogStalled() || isStoreUnreachable()
-                : logStallMillis >= 2 * FAILED_LOG_STALL_MILLIS;
+                : logStallMillis >= Evictor.MAX_IMPAIRMENT_MILLIS;
     }
 
     NodeReport createReport() {

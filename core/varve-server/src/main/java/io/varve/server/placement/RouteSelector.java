@@ -17,6 +17,7 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
     private static final long STALLED_LOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final double MAX_STALL_EXTENSION = 7;
+    private static final double SATURATED_STALL_EXTENSION = 19;
 
     ReadSource selectSource(LeaderState state, ShardLeader leader, CandidateList candidates) {
         Destination standby = candidates
@@ -55,10 +56,16 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
                 .orElse(Destination.UNKNOWN);
     }
 
-    /** A shortage of CPU time also delays the log, and a replica would add to that shortage, so it extends the wait. */
+    /** A shortage of CPU time also delays the log, and a replica would add to that shortage. It does not cause write errors. */
     private boolean isLogStalled() {
+        long stallNanos = shard.getStatus().writeStallNanos();
+        if (stallNanos < STALLED_LOG_NANOS) {
+            return false;
+        }
         double level = loop.getThreadPressure().getLevel();
-        return (double) shard.getStatus().writeStallNanos()
-                >= (double) STALLED_LOG_NANOS * (1 + MAX_STALL_EXTENSION * level);
+        double extension = membership.getHeartbeat().checkWriteErrors()
+                ? level
+                : level < 1 ? MAX_STALL_EXTENSION * level : SATURATED_STALL_EXTENSION;
+        return (double) stallNanos >= (double) STALLED_LOG_NANOS * (1 + extension);
     }
 }

@@ -104,6 +104,25 @@ class IdentityScenarioTest implements Scenario {
     }
 
     @Test
+    void clientLeavesAddressThatDeniesPermission() {
+        verifyForeignListener(Failures.newResponse(FailureCode.PERMISSION_DENIED, "The token can only read"));
+    }
+
+    @Test
+    void clientUsesRestartedLearnedNodeAfterItsEndpointHasStopped() {
+        RunningNode first = fixture.startNode("a", "production");
+        RunningNode second = fixture.startNode("b", "production");
+        VarveClient client = fixture.createDatabases("a:7400");
+        fixture.stopNode(second);
+        fixture.startNode("b", "production");
+        fixture.stopNode(first);
+
+        fixture.commitToAll(client);
+
+        assertThat(fixture.readVersions("b:7400")).containsOnly(1L);
+    }
+
+    @Test
     void receiptOfNodeThatIgnoresReceiverSettlesNothing() {
         verifyForeignListener(Response.newBuilder()
                 .setReceipt(CommitReceipt.newBuilder().setVersion(7))

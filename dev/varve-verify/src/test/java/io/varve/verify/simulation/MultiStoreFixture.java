@@ -34,6 +34,8 @@ final class MultiStoreFixture {
     /** Replaces the URI that later nodes know their store by. */
     UnaryOperator<String> reportedUri = UnaryOperator.identity();
 
+    boolean adoptsZonalLog;
+
     private final Map<String, VirtualStore> storesByUri = new HashMap<>();
 
     record RunningNode(SimulatedProcess process, Node node) {}
@@ -79,6 +81,7 @@ final class MultiStoreFixture {
                         process.getAddress()),
                 NodeOptions.builder()
                         .shardCount(4)
+                        .adoptsZonalLog(adoptsZonalLog)
                         .storeUri(reportedUri.apply(uri))
                         .engineOptions(EngineOptions.DEFAULT
                                 .withLogStores(List.of(logStores))

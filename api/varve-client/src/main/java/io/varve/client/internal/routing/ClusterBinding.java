@@ -7,6 +7,7 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NodeIdentity;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,41 +28,60 @@ final class ClusterBinding {
                 .build();
     }
 
-    /** Returns {@code request} with the receiver that {@code node} must match. */
-    Request addReceiver(Request request, NodeState node) {
+    /** Returns {@code request} with the receiver that {@code node}, which is one of {@code nodes}, must match. */
+    Request addReceiver(Request request, NodeState node, List<NodeState> nodes) {
         NodeIdentity bound = getIdentity();
         NodeIdentity reported = node.getIdentity();
-        if (bound.getStoreId().isEmpty() || node.isLegacy()) {
+        // An endpoint that no node advertises may be a load balancer for any of them.
+        boolean mayBeLegacy = node.isLegacy()
+                || (node.isEndpoint() && !node.isAdvertised() && nodes.stream().anyMatch(NodeState::isLegacy));
+        if (bound.getStoreId().isEmpty() || mayBeLegacy) {
             // A node of release 0.3.0 includes unknown fields in the digest of a mutation.
             return Requests.getKind(request) == Requests.Kind.MUTATION ? request : addClusterId(request);
         }
         NodeIdentity.Builder receiver = bound.toBuilder().mergeFrom(reported);
-        // Only an endpoint is trusted after a restart that no other node has reported. Two stores can have one URI.
-        if (!node.isEndpoint() && !reported.getNodeId().isEmpty()) {
+        // Two stores can have one URI, so another node must report a restart at a learned address, unless none is left.
+        if (!node.isEndpoint()
+                && !reported.getNodeId().isEmpty()
+                && !(node.isSuspected() && nodes.stream().allMatch(NodeState::isSuspected))) {
             receiver.clearStoreId();
         }
         return request.toBuilder().setReceiver(receiver).build();
     }
 
     /** Returns the {@code response} to {@code request}, or a connection failure if it is not from this client's cluster. */
-    Response verifyResponse(String address, Request request, Response response) {
+    Response verifyResponse(NodeState node, Request request, Response response) {
+        String address = node.getAddress();
         if (Failures.hasCode(response, FailureCode.WRONG_CLUSTER)) {
             return describeMismatch(address);
         }
         if (!request.getReceiver().getStoreId().isEmpty()
                 || !request.getReceiver().getNodeId().isEmpty()) {
+            if (response.hasResponder()) {
+                node.recordResponder(response.getResponder());
+            }
             return NodeIdentities.requireResponder(address, response);
         }
         if (!NodeIdentities.reportsClusterState(response)) {
             return response;
         }
-        // The response to a mutation has no identity here, so a mismatch hides no effect.
+        if (response.hasResponder()) {
+            node.clearLegacy();
+        }
         NodeIdentity responder = response.hasResponder()
                 ? response.getResponder()
                 : NodeIdentity.newBuilder()
                         .setClusterId(response.getCluster().getClusterId())
                         .build();
-        return tryBind(responder) ? response : describeMismatch(address);
+        if (tryBind(responder)) {
+            return response;
+        }
+        // A node has executed a request without a receiver, whatever its cluster.
+        Response mismatch = describeMismatch(address);
+        return request.hasReceiver()
+                ? mismatch
+                : Failures.newResponse(
+                        FailureCode.CONNECTION_LOST, mismatch.getFailure().getMessage());
     }
 
     private synchronized boolean tryBind(NodeIdentity responder) {

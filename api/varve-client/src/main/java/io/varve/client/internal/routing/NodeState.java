@@ -43,6 +43,7 @@ public final class NodeState {
     private final LatencyEstimator blockReadLatency = new LatencyEstimator(MIN_READ_LOSS_TIMEOUT_NANOS);
     private volatile NodeIdentity identity = NodeIdentity.getDefaultInstance();
     private volatile boolean isLegacy;
+    private volatile boolean isAdvertised;
     private volatile boolean isSuspected;
     private volatile long lastReplyNanos = -1;
     private volatile long unreachableFromNanos;
@@ -87,7 +88,25 @@ public final class NodeState {
                 .setStoreId(node.getStoreId())
                 .setNodeId(NodeIdentities.getReceiverId(node))
                 .build();
+        isAdvertised = true;
         isLegacy = !NodeIdentities.checksIdentity(node);
+    }
+
+    /** {@code responder} has answered at this address, and belongs to the client's cluster. */
+    void recordResponder(NodeIdentity responder) {
+        if (!responder.getNodeId().equals(identity.getNodeId())
+                || identity.getStoreId().isEmpty()) {
+            identity = responder;
+        }
+    }
+
+    /** A node that checks receivers has answered at this address. */
+    void clearLegacy() {
+        isLegacy = false;
+    }
+
+    boolean isAdvertised() {
+        return isAdvertised;
     }
 
     void recordNodeId(String nodeId) {

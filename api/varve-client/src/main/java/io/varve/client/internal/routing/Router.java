@@ -200,12 +200,28 @@ public final class Router {
                                 + (error == null ? "the response has no result" : error)));
                 return;
             }
-            Response response =
-                    verifiesIdentity() ? binding.verifyResponse(node.getAddress(), addressed, received) : received;
+            Response response = verifiesIdentity() ? binding.verifyResponse(node, addressed, received) : received;
             if (node != fallbackNode && !(response.hasFailure() && response.equals(Transport.CANCELLED))) {
                 observeResponse(selection, response, sendNanos);
             }
-            handler.accept(retryDenial(response));
+            if (Failures.hasCode(response, FailureCode.PERMISSION_DENIED)
+                    && addressed.hasReceiver()
+                    && node != fallbackNode
+                    && !request.hasGetClusterStatus()) {
+                // A node authorizes a request before it checks the receiver, but it answers the probe of any token.
+                send(
+                        selectForStatus(node),
+                        Requests.newProbe(List.of()),
+                        PROBE_TIMEOUT_NANOS,
+                        probe -> handler.accept(
+                                probe.hasFailure()
+                                        ? Failures.newResponse(
+                                                FailureCode.UNREACHABLE,
+                                                probe.getFailure().getMessage())
+                                        : response));
+            } else {
+                handler.accept(retryDenial(response));
+            }
         });
         return call;
     }
@@ -219,7 +235,9 @@ public final class Router {
         if (!verifiesIdentity()) {
             return request;
         }
-        return node == fallbackNode ? binding.addClusterId(request) : binding.addReceiver(request, node);
+        return node == fallbackNode
+                ? binding.addClusterId(request)
+                : binding.addReceiver(request, node, shardMap.getNodes());
     }
 
     /** A node that refuses the token may be another cluster's, so its denial is final only if no other node is left. */
@@ -255,9 +273,6 @@ public final class Router {
         }
         if (response.hasCluster()) {
             shardMap.applyDescriptor(response.getCluster(), nowNanos);
-        } else if (Failures.hasCode(response, FailureCode.PERMISSION_DENIED)) {
-            // A node authorizes a request before it checks the receiver, but it answers the probe of any token.
-            probeNode(selection.node(), selection.shard(), NodeState.PROBE_DELAY_NANOS);
         }
         if (readFallback != null && response.hasResponder()) {
             readFallback.checkStore(nowNanos, () -> requestRecordWrite(selection.node()));
