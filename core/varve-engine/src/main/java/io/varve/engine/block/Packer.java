@@ -13,6 +13,7 @@ import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.SlotCopies;
 import io.varve.engine.log.UnsettledBlocks;
 import io.varve.engine.state.Decision;
+import io.varve.engine.state.Keys;
 import io.varve.engine.state.OpenPack;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.ObjectFormat;
@@ -23,8 +24,11 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -147,46 +151,68 @@ public final class Packer {
         String name = ShardLayout.getPackName(pack.position());
         return writer.awaitDurable(Long.MAX_VALUE)
                 .thenCompose(ignored -> store.readFooter(getKey(name), ObjectFormat.TRAILER_BYTES, Priority.BACKGROUND))
-                .thenCompose(stored -> index.read(view -> stored.isEmpty() && BlockRegistry.isRegistered(view, name)))
-                .thenCompose(isNeeded ->
-                        isNeeded ? rebuildPack(name, pack.sections()) : CompletableFuture.completedFuture(null));
+                .thenCompose(stored -> index.read(view -> stored.isEmpty()
+                        ? Optional.ofNullable(BlockRegistry.OBJECTS.get(view, Keys.encode(name)))
+                        : Optional.<ObjectEntry>empty()))
+                .thenCompose(entry -> entry.isPresent()
+                        ? rebuildPack(name, pack.sections(), entry.get())
+                        : CompletableFuture.completedFuture(null));
     }
 
-    private CompletableFuture<Void> rebuildPack(String name, List<LogSection> sections) {
+    private CompletableFuture<Void> rebuildPack(String name, List<LogSection> sections, ObjectEntry entry) {
         long bodyBytes = sections.stream()
                 .flatMap(section -> section.getBlockSizesList().stream())
                 .mapToLong(Integer::longValue)
                 .sum();
         return index.runRewriteStep(
                 bodyBytes,
-                () -> readPackBody(store, inheritedRoot, sections, readCount)
+                () -> readPackBody(store, inheritedRoot, sections, entry.getReleasedChecksumsMap(), readCount)
                         .thenCompose(body -> writePack(name, encodePack(name, List.of(body)))));
     }
 
     /** Reads the blocks of a pack from the segments of its {@code sections}, which follow the checkpoint of {@code root}. */
     public static CompletableFuture<ByteString> readPackBody(StoreClient store, Root root, List<LogSection> sections) {
-        return readPackBody(store, root, sections, PARALLEL_READ_COUNT);
+        return readPackBody(store, root, sections, Map.of(), PARALLEL_READ_COUNT);
     }
 
+    /** The blocks whose index in the pack is in {@code releasedChecksums} may be damaged. */
     private static CompletableFuture<ByteString> readPackBody(
-            StoreClient store, Root root, List<LogSection> sections, int readCount) {
+            StoreClient store,
+            Root root,
+            List<LogSection> sections,
+            Map<Integer, Integer> releasedChecksums,
+            int readCount) {
+        Map<Integer, ObjectEntry> entriesByOffset = new HashMap<>();
+        int packIndex = 0;
+        for (LogSection section : sections) {
+            ObjectEntry.Builder entry = ObjectEntry.newBuilder()
+                    .addAllBlockSizes(section.getBlockSizesList())
+                    .setChecksumSum(section.getChecksumSum());
+            for (int sectionIndex = 0; sectionIndex < section.getBlockSizesCount(); sectionIndex++) {
+                Integer checksum = releasedChecksums.get(packIndex++);
+                if (checksum != null) {
+                    entry.putReleasedChecksums(sectionIndex, checksum);
+                }
+            }
+            entriesByOffset.put(section.getPackOffset(), entry.build());
+        }
         Map<Integer, ByteString> partsByOffset = new TreeMap<>();
         return Futures.runConcurrently(
                         sections,
                         readCount,
-                        section -> readBlocks(store, root.getSegmentKey(section), section)
+                        section -> readBlocks(
+                                        store,
+                                        root.getSegmentKey(section),
+                                        section,
+                                        Objects.requireNonNull(entriesByOffset.get(section.getPackOffset())))
                                 .thenAccept(part -> partsByOffset.put(section.getPackOffset(), part)),
                         store.getEventLoop())
                 .thenApply(ignored -> ByteString.copyFrom(partsByOffset.values()));
     }
 
-    private static CompletableFuture<ByteString> readBlocks(StoreClient store, String key, LogSection section) {
-        BlockObject blocks = new BlockObject(
-                key,
-                ObjectEntry.newBuilder()
-                        .addAllBlockSizes(section.getBlockSizesList())
-                        .setChecksumSum(section.getChecksumSum())
-                        .build());
+    private static CompletableFuture<ByteString> readBlocks(
+            StoreClient store, String key, LogSection section, ObjectEntry entry) {
+        BlockObject blocks = new BlockObject(key, entry);
         return SlotCopies.readRange(
                 store,
                 key,

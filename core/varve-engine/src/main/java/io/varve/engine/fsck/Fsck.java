@@ -63,7 +63,7 @@ public final class Fsck {
 
     private static CompletableFuture<Void> checkShard(
             ShardScanner scanner, ReportBuilder report, TableCheck tableCheck) {
-        return report.catchDamage(scanner.openSnapshot()
+        return report.catchDamage(scanner.startScans()
                 .thenCompose(ignored -> new ReferenceCheck(scanner, report, tableCheck).checkFamilies())
                 .thenCompose(ignored -> new ListingCheck(scanner, report).checkListing()));
     }

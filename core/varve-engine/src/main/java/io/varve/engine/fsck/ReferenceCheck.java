@@ -236,6 +236,7 @@ final class ReferenceCheck {
         }
         return decodeBlocks(family, value).stream()
                 .filter(block -> family != Family.BLOCKS || !PreparedCommits.isUncommitted(view, key.toByteArray()))
+                .filter(block -> !scanner.isNewObject(block.getLocation().getObject()))
                 .map(block -> Relocations.relocateBlock(view, block))
                 .map(block -> new Reference(
                         block,
@@ -310,7 +311,7 @@ final class ReferenceCheck {
     private CompletableFuture<Void> checkObject(ShardScanner.Entry entry) {
         String name = Keys.decodeName(entry.key().toByteArray(), 0);
         unreferencedBlockCount += BlockRegistry.countBlocks(entry.value());
-        if (isUnsettled(name)) {
+        if (isUnsettled(name) || scanner.isNewObject(name)) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Footer> read = SlotCopies.readAnyCopy(

@@ -2,8 +2,10 @@ package io.varve.engine.fsck;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockRegistry;
+import io.varve.engine.catalog.Blocks;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.Index;
@@ -16,6 +18,7 @@ import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.UnsettledBlocks;
 import io.varve.engine.state.Keys;
+import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.Streams;
@@ -49,6 +52,8 @@ final class ShardScanner {
     private Set<String> snapshotFiles = new HashSet<>();
     private @Nullable UnsettledBlocks unsettledBlocks;
     private int snapshotCount;
+    private long startPosition;
+    private long startGeneration;
 
     ShardScanner(ShardLog log, Streams streams, IndexCache cache) {
         this.store = log.store();
@@ -57,8 +62,26 @@ final class ShardScanner {
         this.replica = new LogReplica(log, streams, cache);
     }
 
+    /** Opens the first snapshot. */
+    CompletableFuture<Void> startScans() {
+        return openSnapshot()
+                // The scans report an error of this read.
+                .thenCompose(ignored ->
+                        readSnapshot(ShardCounter.UPLOAD_GENERATION::get).exceptionally(error -> Long.MAX_VALUE))
+                .thenAccept(generation -> {
+                    startGeneration = generation;
+                    startPosition = replica.getEndPosition();
+                });
+    }
+
+    /** Returns whether the block object {@code name} is newer than the check. A check that read those could fall behind forever. */
+    boolean isNewObject(String name) {
+        return ShardLayout.parsePackPosition(name).orElse(0L) > startPosition
+                || ShardLayout.parseGeneration(name).orElse(0L) > startGeneration;
+    }
+
     /** Makes the latest durable state the one that scans read. */
-    CompletableFuture<Void> openSnapshot() {
+    private CompletableFuture<Void> openSnapshot() {
         return replica.catchUp().thenRun(() -> {
             snapshot = replica.copyIndex();
             unsettledBlocks = replica.getUnsettledBlocks().copy();
@@ -83,11 +106,21 @@ final class ShardScanner {
                             if (entries.isEmpty()) {
                                 return CompletableFuture.completedFuture(false);
                             }
-                            ByteString lastKey = entries.get(entries.size() - 1).key();
-                            fromKey.set(Arrays.copyOf(lastKey.toByteArray(), lastKey.size() + 1));
+                            fromKey.set(getNextKey(family, entries.get(entries.size() - 1)));
                             return visitor.apply(entries).thenApply(ignored -> true);
                         }),
                 store.getEventLoop());
+    }
+
+    /** A table's blocks are in the order of their addition, so a new one ends the scan of its table. */
+    private byte[] getNextKey(Family family, Entry last) {
+        if ((family == Family.BLOCKS || family == Family.REMOVED_BLOCKS)
+                && isNewObject(
+                        Blocks.decodeBlock(family, last.value()).getLocation().getObject())) {
+            return Bytes.concat(
+                    last.key().substring(0, last.key().size() - Long.BYTES).toByteArray(), END_KEY);
+        }
+        return Arrays.copyOf(last.key().toByteArray(), last.key().size() + 1);
     }
 
     /** Reads the snapshot, or a later one if its index files have been reclaimed. */

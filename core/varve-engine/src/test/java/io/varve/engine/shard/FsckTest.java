@@ -8,11 +8,24 @@ import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.log.RevisionRecord;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.store.ObjectFormat;
+import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.TableChange;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ForwardingObjectStore;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import io.varve.testkit.StoreConnection;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +130,74 @@ class FsckTest {
         connection.releaseRequests();
 
         assertThat(fixture.environment.await(check).findings()).isEmpty();
+    }
+
+    @Test
+    void scanChangesItsSnapshotWhileMissingObjectIsLookedUp() {
+        IntStream.range(0, 24).forEach(index -> replaceBlocks(100, List.of()));
+        List<String> keptKeys = fixture.listKeys("data/");
+        replaceBlocks(1, List.of());
+        fixture.environment.runFor(Duration.ofSeconds(10));
+        StoreConnection connection = fixture.connectStore();
+        connection.holdRequests("get .*/data/.*");
+        CompletableFuture<FsckReport> check = Fsck.checkStore(connection, fixture.environment);
+        fixture.environment.runFor(Duration.ofSeconds(10));
+        replaceBlocks(
+                1,
+                LongStream.rangeClosed(1101, 2401)
+                        .filter(id -> id % 2 == 1)
+                        .boxed()
+                        .toList());
+        fixture.environment.runFor(Duration.ofSeconds(60));
+
+        for (String regex : List.of("get (" + String.join("|", keptKeys) + ")", "get .*/data/.*")) {
+            connection.releaseRequests(regex);
+            connection.holdRequests("get .*/root|(?!" + regex + ")get .*/data/.*");
+            fixture.environment.runFor(Duration.ofSeconds(2));
+        }
+        connection.releaseRequests();
+
+        assertThat(fixture.environment.await(check).isDamaged()).isFalse();
+    }
+
+    @Test
+    @Tag("slow")
+    void slowCheckEndsWhileVersionsExpire() {
+        int liveBlockCount = 2400;
+        IntStream.range(0, liveBlockCount / 100).forEach(index -> replaceBlocks(100, List.of()));
+        EventLoop eventLoop = fixture.environment.newEventLoop();
+        ObjectStore connection = new ForwardingObjectStore(fixture.connectStore()) {
+            @Override
+            public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+                long delayMillis = key.contains("/data/")
+                        ? fixture.environment.getRandom().nextLong(4000, 8000)
+                        : key.endsWith("/root") ? 300 : 0;
+                return CompletableFuture.completedFuture(range)
+                        .thenComposeAsync(
+                                delayed -> super.get(key, delayed),
+                                task -> eventLoop.schedule(
+                                        Duration.ofMillis(delayMillis).toNanos(), task));
+            }
+        };
+        CompletableFuture<FsckReport> check = Fsck.checkStore(connection, fixture.environment);
+        for (long firstId = 1; !check.isDone() && firstId < 4L * liveBlockCount; firstId += 100) {
+            replaceBlocks(100, LongStream.range(firstId, firstId + 100).boxed().toList());
+        }
+
+        assertThat(check).succeedsWithin(Duration.ZERO).matches(report -> !report.isDamaged());
+    }
+
+    /** The blocks' metadata is large, so that a scan has several pages. */
+    private void replaceBlocks(int addedCount, List<Long> removedIds) {
+        Request.Builder commit =
+                fixture.newCommit(Collections.nCopies(addedCount, "row").toArray(String[]::new));
+        TableChange.Builder change = commit.getCommitBuilder().getChangesBuilder(0);
+        change.addAllRemovedBlockIds(removedIds);
+        change.getAddedBlocksBuilderList().forEach(block -> block.setMetadata(ByteString.copyFrom(new byte[16_000])));
+        assertThat(leader.execute(leader.uploadBlocks(commit)).hasReceipt()).isTrue();
+        leader.execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)));
+        fixture.environment.runFor(Duration.ofMillis(500));
     }
 
     private static void assertDamage(FsckReport report, FsckReport.Kind kind, String key) {

@@ -7,6 +7,8 @@ import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.stream.StreamLayout;
+import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Response;
@@ -44,6 +46,32 @@ class LogDamageTest {
         fixture.environment.await(fixture.startLeader().shard.stepDown());
 
         assertLossIsRefused(keysByCommit.get(COMMIT_COUNT - 1));
+    }
+
+    @Test
+    void checkpointsResumeAfterDropOfBlockThatIsDamagedInItsSegment() {
+        leader.execute(
+                fixture.newRequest().setDatabase("other").setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        leader.execute(fixture.newCommit("intact").setDatabase("other"));
+        List<String> keys = commitBlocks(leader).get(1);
+
+        leader.connection.holdRequests(".*");
+        for (String key : keys) {
+            byte[] bytes = fixture.readObject(key);
+            bytes[0] ^= 1;
+            fixture.replaceObject(key, bytes);
+        }
+
+        ShardFixture.TestNode successor = fixture.startLeader();
+        successor.execute(fixture.newRequest().setDropDatabase(DropDatabase.getDefaultInstance()));
+        fixture.environment.runFor(Duration.ofMinutes(5));
+
+        assertThat(fixture.readRoot().getCheckpoint()).isGreaterThan(COMMIT_COUNT);
+        assertThat(successor.readTable("other", 1)).containsExactly("intact");
+        assertThat(fixture.environment
+                        .await(Fsck.checkStore(fixture.store, fixture.environment))
+                        .findings())
+                .isEmpty();
     }
 
     @Test

@@ -72,16 +72,23 @@ final class LostSegmentTest extends StreamTestBase {
         first.connection.setFixedLatency(writeLatency);
         first.holdCheckpoints();
         LogExtent extent = readExtent();
-        for (int commitCount = 3; commitCount <= 30; commitCount += 3) {
+        for (int round = 0; round < 10; round++) {
+            long firstSlot = readDurableSlot(extent);
+            first.commitBlock(0);
+            environment.runFor(writeLatency);
+            assertThat(readDurableSlot(extent)).isGreaterThanOrEqualTo(firstSlot + 1);
             IntStream.range(0, 3).forEach(index -> first.commitBlock(0));
             environment.runFor(writeLatency.plusMillis(100));
-            String key = StreamLayout.getRecordKey(extent.getStreamId());
-            StoredObject record = objects.get(key, ByteRange.all()).join().orElseThrow();
-
-            assertThat(StreamRecord.parseFooter(StoreInvariants.decodeFooter(key, record))
-                            .getDurableSlot())
-                    .isGreaterThanOrEqualTo(extent.getFirstSlot() + commitCount);
+            assertThat(readDurableSlot(extent)).isGreaterThanOrEqualTo(firstSlot + 4);
+            runSeconds(1);
         }
+    }
+
+    private long readDurableSlot(LogExtent extent) {
+        String key = StreamLayout.getRecordKey(extent.getStreamId());
+        StoredObject record = objects.get(key, ByteRange.all()).join().orElseThrow();
+        return StreamRecord.parseFooter(StoreInvariants.decodeFooter(key, record))
+                .getDurableSlot();
     }
 
     @Test

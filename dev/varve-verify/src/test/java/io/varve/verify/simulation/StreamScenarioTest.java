@@ -150,7 +150,7 @@ final class StreamScenarioTest extends StreamTestBase {
     void readerDoesNotTakeTrimmedSlotForTheTail() {
         awaitVersion(reader.startStoreRead(0));
         first.commitBlock(0);
-        assertDelayedReadFindsVersionOne("get log/.*");
+        assertDelayedReadFindsVersionOne("(get|list) log/.*");
     }
 
     /** S4. */

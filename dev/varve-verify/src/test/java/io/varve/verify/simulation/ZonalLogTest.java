@@ -129,6 +129,19 @@ final class ZonalLogTest extends StreamTestBase {
     }
 
     @Test
+    void sealInZoneThatIsLostAfterTheListingDoesNotCount() {
+        candidate.holdSlotWrites(0, 1, 2);
+        CompletableFuture<Leadership> takeover = candidate.startTakeover(0);
+        runSeconds(1);
+        commitAndLoseCopy();
+        candidate.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+        candidate.zoneConnections.forEach(StoreConnection::releaseRequests);
+        environment.await(takeover);
+
+        assertThat(candidate.commitBlock(0)).isEqualTo(2);
+    }
+
+    @Test
     void readerSealsUndecidedSlot() {
         commitAndLoseCopy();
         reader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
