@@ -50,3 +50,8 @@ fences. Speed was not measured. Clients and leaders of 0.3.0 keep the narrower r
 An independent review found that a command which was still starting escaped the resolve. A keyed command's run now begins with its JVM,
 through a new overload of `newJob`; the launcher script before it is not counted. Such a run reads the shard's clock three times and takes
 the fastest reply, so that an immediate rerun is not superseded.
+
+The review also found a regression: a run that began 10 s after a fence was superseded because the leader was paused for 15 s, and its saved
+id stayed unusable. Fences now use the shard clock plus its stops, which the new counter `STOPPED_TIME` carries to the next leader. Only
+time without a leader, and an idle leader's time after its last segment, is still missing. A supersession by time alone is not recorded
+under the id.

@@ -23,3 +23,8 @@ began with one, which covers a resume by another client library.
 
 The fields `commit_key` and `commit_request_id`, and `Transaction.getIdentity`. A transaction that a client or a leader of 0.3.0 began has
 neither.
+
+## After the review
+
+A resume that repeated only the key dropped the saved id, and a commit builder could replace the key. The first now adopts the id, and the
+second is refused.

@@ -23,3 +23,8 @@ delayed attempt of an earlier run is not stopped.
 ## Cost
 
 A usage error of a keyed job needs the cluster, and supersedes the other runs of that key.
+
+## After the review
+
+An independent review showed that such a delayed attempt commits after the exception. That case now throws `UncertainOutcomeException` with
+the exception as its cause. The command line still turns it into exit code 2, which speaks only of this run.

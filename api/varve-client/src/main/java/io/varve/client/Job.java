@@ -209,7 +209,8 @@ public final class Job {
 
     /**
      * Runs {@code steps}. If they fail, it resolves the job where that is needed, and then throws their exception if the job
-     * had no effect. An {@link IllegalArgumentException}, but no subclass of it, leaves an unused saved request id usable.
+     * had no effect. An {@link IllegalArgumentException}, but no subclass of it, leaves an unused saved request id usable,
+     * and so is the cause of an uncertain outcome with the code {@code INVALID_ARGUMENT}.
      *
      * @throws AlreadyCommittedException if they fail and the job has committed
      * @throws UncertainOutcomeException if they fail and the job may have taken effect. It names {@link #getIdentity}

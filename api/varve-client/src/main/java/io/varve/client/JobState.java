@@ -74,7 +74,7 @@ final class JobState {
     /** Returns a run with the same origin that also has the identity with which {@code transaction} began. */
     JobState adoptIdentity(TransactionDescriptor transaction) {
         String key = idempotencyKey.isEmpty() ? transaction.getCommitKey() : idempotencyKey;
-        String id = outcome.isRepeatable() ? requestId.get() : transaction.getCommitRequestId();
+        String id = isIdSaved ? requestId.get() : transaction.getCommitRequestId();
         return key.equals(idempotencyKey) && id.equals(requestId.get())
                 ? this
                 : new JobState(key, () -> id, !id.isEmpty(), origin);

@@ -4,8 +4,10 @@ import io.varve.cli.output.Fields;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.Job;
+import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.FailureCode;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,13 @@ public abstract class MutationCommand extends Subcommand {
             result = job.runSteps(() -> runMutation(job));
         } catch (IllegalArgumentException e) {
             getInvocation().discardMutation();
+            throw e;
+        } catch (UncertainOutcomeException e) {
+            // A usage error leaves the saved id usable, and says nothing about earlier runs.
+            if (e.getCode() == FailureCode.INVALID_ARGUMENT && e.getCause() instanceof IllegalArgumentException cause) {
+                getInvocation().discardMutation();
+                throw cause;
+            }
             throw e;
         }
         if (!isDryRun()) {

@@ -58,6 +58,12 @@ public final class Deduplicator {
                         || isFencedInAnotherLog(decision, keyEntry, request)
                 ? newSupersededResponse(request, keyEntry)
                 : executeMutation(decision, request, mutation);
+        if (Failures.hasCode(response, FailureCode.SUPERSEDED)
+                && request.getLogPosition() >= keyEntry.getFencePosition()
+                && !isFencedInAnotherLog(decision, keyEntry, request)) {
+            // Only its time supersedes the run, which may in fact be later than the fence. Its id stays usable.
+            return response;
+        }
         if (id != null) {
             LedgerEntry.Builder entry = LedgerEntry.newBuilder()
                     .setRequestDigest(RequestDigests.digestRequest(request))

@@ -66,6 +66,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final Listener listener;
     private final int stepBytes;
     private long savedClockMillis;
+    private long savedStoppedMillis;
 
     /** Set from the release or the end on, when no further decision or read may start (S3, S6). */
     private @Nullable LeadershipLostException stopCause;
@@ -76,7 +77,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             ShardLog shardLog,
             ShardLoop eventLoop,
             EpochStart start,
-            long startTimeMillis,
+            ShardClock.SavedTime savedTime,
             EngineOptions options,
             Listener listener) {
         this.id = start.root().epoch();
@@ -85,12 +86,13 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.checkpointTimer = new CheckpointTimer(log.store().getEnvironment());
         this.index = start.index();
         this.listener = listener;
-        this.savedClockMillis = startTimeMillis;
+        this.savedClockMillis = savedTime.timeMillis();
+        this.savedStoppedMillis = savedTime.stoppedMillis();
         this.stepBytes = options.index().getStepBytes();
         this.writer = new LogWriter(start.stream(), log.shard(), id.number(), start.position(), eventLoop, this);
         // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
         this.packer = new Packer(shardLog, writer, index, start.blocks());
-        this.clock = new ShardClock(log.store().getEnvironment(), startTimeMillis, writer::getOldestWriteNanos);
+        this.clock = new ShardClock(log.store().getEnvironment(), savedTime, writer::getOldestWriteNanos);
         this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
     }
 
@@ -129,7 +131,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
                 writer.getAppendedPosition() + 1,
                 packer.getOpenPack(),
                 wallClock.readTime(clientTimeMillis),
-                clock.getTimeMicros(),
+                clock.getTimeMillis(),
+                clock.getUptimeMicros(),
                 stepBytes);
     }
 
@@ -273,6 +276,10 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         if (clockMillis > savedClockMillis) {
             savedClockMillis = clockMillis;
             ShardCounter.CLOCK.set(batch, clockMillis);
+        }
+        if (clock.getStoppedMillis() > savedStoppedMillis) {
+            savedStoppedMillis = clock.getStoppedMillis();
+            ShardCounter.STOPPED_TIME.set(batch, savedStoppedMillis);
         }
         index.applyBatch(batch);
         writer.appendDecision(batch.toRecords(), blocks);

@@ -284,7 +284,7 @@ final class Leader {
                 .setLogPosition(epoch.getWriter().getDurablePosition())
                 .setUploadGeneration(request.getForUpload() ? uploadGenerations.acquireGeneration(view) : 0);
         if (!request.getForUpload()) {
-            status.setShardTimeUs(epoch.getClock().getTimeMicros());
+            status.setShardTimeUs(epoch.getClock().getUptimeMicros());
         }
         return Response.newBuilder().setLogStatus(status).build();
     }

@@ -12,7 +12,6 @@ import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.log.Takeover;
-import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamWriter;
@@ -86,7 +85,7 @@ public final class Shard {
                 return CompletableFuture.completedFuture(Response.newBuilder()
                         .setLogStatus(LogStatus.newBuilder()
                                 .setLogPosition(leader.getEpoch().getWriter().getDurablePosition())
-                                .setShardTimeUs(leader.getEpoch().getClock().estimateTimeMicros()))
+                                .setShardTimeUs(leader.getEpoch().getClock().getUptimeMicros()))
                         .build());
             }
         }
@@ -309,16 +308,16 @@ public final class Shard {
             context.streams().scheduleFullCollection();
         }
         return start.index()
-                .read(ShardCounter.CLOCK::get)
-                .whenComplete((timeMillis, error) -> {
+                .read(ShardClock.SavedTime::read)
+                .whenComplete((savedTime, error) -> {
                     // Without a release, each attempt on a shard with a damaged index would seal the stream of all
                     // others.
                     if (error != null) {
                         stream.releaseUnusedEpoch(log.shard(), root.epoch().number(), start.position());
                     }
                 })
-                .thenAccept(timeMillis -> {
-                    Epoch epoch = new Epoch(log, eventLoop, start, timeMillis, context.options(), new EpochListener());
+                .thenAccept(savedTime -> {
+                    Epoch epoch = new Epoch(log, eventLoop, start, savedTime, context.options(), new EpochListener());
                     epoch.recordSeals(seals);
                     state = new LeadershipState.Leading(new Leader(epoch, root, context));
                     LOGGER.info(

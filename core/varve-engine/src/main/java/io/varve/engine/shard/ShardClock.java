@@ -1,5 +1,7 @@
 package io.varve.engine.shard;
 
+import io.varve.engine.index.IndexView;
+import io.varve.engine.state.ShardCounter;
 import io.varve.protocol.runtime.Environment;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -26,17 +28,23 @@ final class ShardClock {
     private long lastAdvanceNanos;
     private long lastProgressNanos;
 
-    /** The shard time less {@link Environment#nanoTime}. It never increases. */
-    private volatile long offsetNanos;
+    /** The shard's uptime less {@link Environment#nanoTime}. */
+    private final long uptimeOffsetNanos;
 
-    ShardClock(Environment environment, long startMillis, Supplier<OptionalLong> oldestWriteNanos) {
+    record SavedTime(long timeMillis, long stoppedMillis) {
+        static SavedTime read(IndexView view) {
+            return new SavedTime(ShardCounter.CLOCK.get(view), ShardCounter.STOPPED_TIME.get(view));
+        }
+    }
+
+    ShardClock(Environment environment, SavedTime saved, Supplier<OptionalLong> oldestWriteNanos) {
         this.environment = environment;
         this.oldestWriteNanos = oldestWriteNanos;
-        this.timeNanos = TimeUnit.MILLISECONDS.toNanos(startMillis);
+        this.timeNanos = TimeUnit.MILLISECONDS.toNanos(saved.timeMillis());
         this.graceEndNanos = timeNanos + GRACE_PERIOD.toNanos();
         this.lastAdvanceNanos = environment.nanoTime();
         this.lastProgressNanos = lastAdvanceNanos;
-        this.offsetNanos = timeNanos - lastAdvanceNanos;
+        this.uptimeOffsetNanos = timeNanos + TimeUnit.MILLISECONDS.toNanos(saved.stoppedMillis()) - lastAdvanceNanos;
     }
 
     long getTimeMillis() {
@@ -44,14 +52,13 @@ final class ShardClock {
         return TimeUnit.NANOSECONDS.toMillis(timeNanos);
     }
 
-    long getTimeMicros() {
-        advanceTime();
-        return TimeUnit.NANOSECONDS.toMicros(timeNanos);
+    long getStoppedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(lastAdvanceNanos + uptimeOffsetNanos - timeNanos);
     }
 
-    /** Any thread may call this. The result exceeds an earlier {@link #getTimeMicros} by at most the real time since. */
-    long estimateTimeMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(environment.nanoTime() + offsetNanos);
+    /** Returns the time including its stops, so only time without a leader is missing (R10). Any thread may call this. */
+    long getUptimeMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(environment.nanoTime() + uptimeOffsetNanos);
     }
 
     /** Returns how long past its deadline a lease holds now. It does not accumulate over stops or failovers. */
@@ -72,7 +79,7 @@ final class ShardClock {
                 && nowNanos - oldestWriteNanos.get().orElse(nowNanos) > MAX_GAP_NANOS;
         // A pause counts a little, so that time still passes on an event loop that is always late.
         timeNanos += isStalled ? 0 : Math.min(gapNanos, MAX_GAP_NANOS);
-        offsetNanos = timeNanos - nowNanos;
+
         if (isStalled || gapNanos > MAX_GAP_NANOS) {
             graceEndNanos = timeNanos + GRACE_PERIOD.toNanos();
         }

@@ -7,7 +7,6 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.BlockLocation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The input and output of one step of the state machine. A decision reads one state, does not see its own records, and
@@ -18,7 +17,8 @@ public final class Decision {
     private final long logPosition;
     private final OpenPack openPack;
     private final WallTime wallTime;
-    private final long shardTimeMicros;
+    private final long shardTimeMillis;
+    private final long uptimeMicros;
     private final int stepBytes;
     private final List<ByteString> inlineBlocks = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
@@ -31,13 +31,15 @@ public final class Decision {
             long logPosition,
             OpenPack openPack,
             WallTime wallTime,
-            long shardTimeMicros,
+            long shardTimeMillis,
+            long uptimeMicros,
             int stepBytes) {
         this.view = view;
         this.logPosition = logPosition;
         this.openPack = openPack;
         this.wallTime = wallTime;
-        this.shardTimeMicros = shardTimeMicros;
+        this.shardTimeMillis = shardTimeMillis;
+        this.uptimeMicros = uptimeMicros;
         this.stepBytes = stepBytes;
     }
 
@@ -75,11 +77,12 @@ public final class Decision {
 
     /** Returns the time of the shard's monotonic clock, which continues from one leader to the next. */
     public long getShardTimeMillis() {
-        return TimeUnit.MICROSECONDS.toMillis(shardTimeMicros);
+        return shardTimeMillis;
     }
 
+    /** Unlike {@link #getShardTimeMillis}, this continues while the leader is paused or its writes stall. */
     public long getShardTimeMicros() {
-        return shardTimeMicros;
+        return uptimeMicros;
     }
 
     /** Returns the size after which work of unbounded length should continue in another decision. */

@@ -22,7 +22,9 @@ public enum ShardCounter {
     /** The highest value in {@link RestoreTimes}, so that a later request needs one lookup. */
     RESTORE_HORIZON(7),
     /** The checkpoint of the last pass that repacked all earlier segments. */
-    REPACKED_POSITION(16);
+    REPACKED_POSITION(16),
+    /** The milliseconds for which the shard clock has stood still under a leader. */
+    STOPPED_TIME(40);
 
     private static final StateFamily<Counter> COUNTERS = new StateFamily<>(Family.SHARD, Counter.parser());
 

@@ -164,7 +164,8 @@ final class TransactionCheck {
                     && !call.isRetryableConflict();
             if (isRefusedCommit
                     && version.writer != null
-                    && (isCommitted
+                    // An invalid commit reaches no leader, so it cannot learn of another owner's commit.
+                    && ((isCommitted && !call.hasError(FailureCode.INVALID_ARGUMENT))
                             || (version.writer.write.owner().equals(call.call().owner())
                                     && version.writer.hasEndedBefore(call, context)))) {
                 context.reportViolation(

@@ -90,6 +90,7 @@ final class VersionLog {
         }
         // With both a key and a transaction, the receipt may belong to either.
         if (!call.hasError(FailureCode.REQUEST_ID_REUSED)
+                && !call.isResume()
                 && (arguments.key().isEmpty() || arguments.transactionId().isEmpty())) {
             addIdentity(versionsByKey, arguments.key(), version);
             addIdentity(versionsByTransaction, arguments.transactionId(), version);

@@ -211,6 +211,41 @@ class FinalOutcomeTest extends ScenarioTestBase {
                         .commitAsync());
     }
 
+    @Test
+    void pauseOfClusterDoesNotSupersedeLaterRun() {
+        assertCancelled(connectWorker("supervisor").resolveAsync(JOB));
+        runSeconds(2);
+        cluster.getNodes().forEach(node -> node.getEnvironment().pause());
+        Job job = database.newJob(KEY, null);
+        runSeconds(15);
+        cluster.getNodes().forEach(node -> node.getEnvironment().resume());
+        runSeconds(1);
+        await(newCommit(job.getDatabase(), "a").commitAsync());
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void savedIdStaysUsableAfterRunWithLatePosition() {
+        RequestId id = generateId();
+        Job job = database.newJob(KEY, id);
+        assertCancelled(database.resolveAsync(JOB));
+        assertSuperseded(newCommit(job.getDatabase(), "a").commitAsync());
+        await(newCommit(database.newJob(KEY, id).getDatabase(), "a").commitAsync());
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void illegalArgumentUnderSavedIdIsUncertain() {
+        RequestId id = generateId();
+        abandonDelayedCommit(newCommit(database, "a").requestId(id));
+        assertThrows(
+                UncertainOutcomeException.class,
+                () -> await(database.newJob(null, id)
+                        .runStepsAsync(() -> CompletableFuture.failedFuture(new IllegalArgumentException()))));
+        runSeconds(10);
+        assertThat(readTable()).containsExactly("a");
+    }
+
     private void runFailingJob(Database target) {
         await(target.newJob(KEY, null)
                 .runStepsAsync(() -> CompletableFuture.failedFuture(new NumberFormatException())));

@@ -208,6 +208,15 @@ class ReplayScenarioTest extends ScenarioTestBase {
                 .doesNotContain("4915112345678", "77777");
     }
 
+    @Test
+    void resumeWithKeyKeepsSavedId() {
+        RequestId id = generateId();
+        TransactionOptions keyed = TransactionOptions.DEFAULT.withIdempotencyKey("job");
+        Transaction first = await(database.beginTransactionAsync(keyed.withRequestId(id)));
+        Transaction resumed = await(database.resumeTransactionAsync(first.getId(), first.getOwner(), keyed));
+        assertThat(await(resumed.commitAsync()).requestId()).isEqualTo(id.toString());
+    }
+
     private Transaction beginAndFailBatch(RequestId id) {
         Database target = cluster.newClient(worker, 0)
                 .timeout(Duration.ofSeconds(2))

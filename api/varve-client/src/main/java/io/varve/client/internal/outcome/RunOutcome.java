@@ -169,11 +169,15 @@ public final class RunOutcome {
         return Failures.newResponse(result);
     }
 
-    /** Like {@link #recordResolution}, for a lookup. Its result is a plain error if the job has not committed so far. */
+    /** Like {@link #recordResolution}, for a lookup. An absent id may still commit, so it is uncertain. */
     public synchronized Response recordFailureLookup(Failure failure, Response lookup) {
         boolean isAbsent = lookup.getOutcome().getState() == OutcomeReport.State.NOT_FOUND
                 || Failures.hasCode(lookup, FailureCode.DATABASE_NOT_FOUND);
-        return isAbsent ? OutcomeClassifier.reportRefused(failure) : recordResolution(failure, lookup);
+        return isAbsent
+                ? OutcomeClassifier.reportUncertain(failure.toBuilder()
+                        .setCode(FailureCode.INVALID_ARGUMENT)
+                        .build())
+                : recordResolution(failure, lookup);
     }
 
     /** Returns what {@code failure} means for the job if the run ends now, without a resolve. */
