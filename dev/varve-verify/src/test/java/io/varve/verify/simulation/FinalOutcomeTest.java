@@ -17,10 +17,12 @@ import io.varve.client.TransactionOptions;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
 import io.varve.testkit.MessageFault;
 import java.time.Duration;
 import java.util.List;
@@ -244,6 +246,42 @@ class FinalOutcomeTest extends ScenarioTestBase {
                         .runStepsAsync(() -> CompletableFuture.failedFuture(new IllegalArgumentException()))));
         runSeconds(10);
         assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void resolveStopsOwnCallAndOpenTransactionWithoutShardTime() {
+        Database target = connectWithoutShardTime();
+        Transaction transaction = await(target.beginTransactionAsync(KEYED));
+        Cancellable fault = dropMessages(message -> message.request().hasGetLogPosition());
+        CompletableFuture<CommitResult> call =
+                newCommit(target, "a").idempotencyKey(KEY).commitAsync();
+        assertCancelled(target.resolveAsync(JOB));
+        fault.cancel();
+        assertSuperseded(call);
+        assertSuperseded(transaction.commitAsync());
+    }
+
+    /** A leader of release 0.3.0 reports only its log position. */
+    private Database connectWithoutShardTime() {
+        Transport network = cluster.getNetwork().connect(worker);
+        Transport transport = new Transport() {
+            @Override
+            public CompletableFuture<Response> send(String address, Request request, long timeoutNanos) {
+                return network.send(address, request, timeoutNanos)
+                        .thenApply(response -> response.hasLogStatus()
+                                ? response.toBuilder()
+                                        .setLogStatus(response.getLogStatus().toBuilder()
+                                                .clearShardTimeUs())
+                                        .build()
+                                : response);
+            }
+
+            @Override
+            public void close() {
+                network.close();
+            }
+        };
+        return cluster.newClient(worker, 0).transport(transport).build().getDatabase(DATABASE);
     }
 
     private void runFailingJob(Database target) {
