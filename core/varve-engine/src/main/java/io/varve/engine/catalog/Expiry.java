@@ -92,7 +92,10 @@ public final class Expiry {
                 long nowMillis =
                         now == null ? request.getClientTimeMs() : getMinTimeMillis(now, request.getClientTimeMs());
                 yield CommitTimes.findVersionByAllClocks(
-                        view, request.getDatabase(), database, nowMillis - rule.getMinAgeMs());
+                        view,
+                        request.getDatabase(),
+                        database,
+                        LogDelays.findVisibleTime(view, nowMillis - rule.getMinAgeMs()));
             }
         };
         return rule.hasMaxHorizon() ? Math.min(beforeVersion, rule.getMaxHorizon()) : beforeVersion;

@@ -60,6 +60,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final LogWriter writer;
     private final ShardClock clock;
     private final WallClock wallClock;
+    private final DelayRecorder delays = new DelayRecorder();
     private final Packer packer;
     private final CheckpointTimer checkpointTimer;
     private final ShardLoop eventLoop;
@@ -137,7 +138,12 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     Query newQuery(IndexView view, OptionalLong clientTimeMillis, byte @Nullable [] resumeKey) {
-        return new Query(view, clock.getTimeMillis(), wallClock.readTime(clientTimeMillis), resumeKey);
+        Query query = new Query(view, clock.getTimeMillis(), wallClock.readTime(clientTimeMillis), resumeKey);
+        // A successor may have removed even a given version meanwhile.
+        if (clock.wasPausedRecently()) {
+            query.requireLatest();
+        }
+        return query;
     }
 
     void applyDecision(Decision decision) {
@@ -156,6 +162,12 @@ final class Epoch implements StateMachine, LogWriter.Listener {
                 packer.addBlocks(decision);
             } else if (!decision.getBatch().isEmpty()) {
                 applyBatch(decision.getBatch(), decision.getShardTimeMillis(), StreamChannel.InlineBlocks.NONE);
+            }
+            if (!decision.getBatch().isEmpty()) {
+                delays.recordDecision(
+                        writer.getAppendedPosition(),
+                        decision.getWallTime(),
+                        getEnvironment().nanoTime());
             }
             if (decision.closesPack()) {
                 packer.closePack();
@@ -235,6 +247,15 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         return end(activity + " failed: " + error);
     }
 
+    /** Appends a record if a decision is waiting long for the log, or has just done so. */
+    void recordDelay() {
+        WriteBatch batch =
+                delays.pollRecords(writer.getDurablePosition(), getEnvironment().nanoTime());
+        if (batch != null && isActive()) {
+            applyBatch(batch, clock.getTimeMillis(), StreamChannel.InlineBlocks.NONE);
+        }
+    }
+
     boolean hasEnded() {
         return hasEnded;
     }
@@ -257,6 +278,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     @Override
     public void onDurable(LogSection section) {
         clock.recordWriteProgress();
+        recordDelay();
         listener.onSectionDurable(section);
     }
 

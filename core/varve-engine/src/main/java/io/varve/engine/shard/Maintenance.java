@@ -124,6 +124,7 @@ final class Maintenance {
     private void tickClock() {
         if (!epoch.hasEnded()) {
             epoch.getClock().advanceTime();
+            epoch.recordDelay();
             epoch.getListener().onProgress(epoch.getWriter().describeProgress());
             epoch.getLog().store().getEventLoop().schedule(ShardClock.TICK_INTERVAL.toNanos(), this::tickClock);
         }

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WrongClockTest {
     private static final Duration AGE = Duration.ofDays(30);
@@ -177,6 +178,28 @@ class WrongClockTest {
         startLeader(false);
         environment.runFor(Duration.ofMinutes(25));
         assertThat(leader.execute(read).hasSnapshot()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("Without the store's clock, downtime cannot be told from a clock that is ahead")
+    void policyCountsDowntimeIfStoreHasNoClock() {
+        startLeader(false);
+        createDatabase();
+        leader.execute(newRequest()
+                .setSetPolicy(SetPolicy.newBuilder()
+                        .setSettings(PolicySettings.newBuilder()
+                                .setRetentionMs(Duration.ofHours(1).toMillis()))));
+        commitAndVerifyTime();
+        environment.await(leader.shard.stepDown());
+        environment.runFor(Duration.ofHours(2));
+
+        startLeader(false);
+        environment.runFor(Duration.ofMinutes(15));
+
+        assertThat(leader.execute(newRequest()
+                                .setGetSnapshot(GetSnapshot.newBuilder().setVersion(0)))
+                        .hasSnapshot())
+                .isFalse();
     }
 
     private void startLeader(boolean hasStoreClock) {

@@ -1,0 +1,77 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.format.LogExtent;
+import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.stream.StreamLayout;
+import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.Response;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Version 1 stays the latest while the commit of version 2 waits 25 s for the log. */
+class DelayedCommitTest {
+    private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
+    private final TestNode leader = fixture.startLeaderWithDatabase();
+
+    @BeforeEach
+    void delayCommit() {
+        leader.execute(fixture.newCommit("one"));
+        runSeconds(120);
+        leader.connection.holdRequests("put log/.*");
+        leader.shard.executeAsLeader(fixture.newCommit("two").build());
+        runSeconds(25);
+    }
+
+    @Test
+    void ageStartsWhenTheNextVersionIsDurable() {
+        leader.connection.releaseRequests();
+        runSeconds(1);
+        assertThat(awaitHorizon(startExpiry(leader))).isEqualTo(1);
+
+        runSeconds(25);
+        assertThat(awaitHorizon(startExpiry(leader))).isEqualTo(2);
+    }
+
+    @Test
+    void expiryDuringTheDelayKeepsTheLatestDurableVersion() {
+        CompletableFuture<Response> expiry = startExpiry(leader);
+        runSeconds(1);
+        leader.connection.releaseRequests();
+
+        assertThat(awaitHorizon(expiry)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail("Nothing records when the last segment of a failed leader arrived")
+    void successorKnowsOfTheDelay() {
+        LogExtent extent = fixture.readRoot().extents().get(0);
+        // The commit is in one of the first two slots after the checkpoint.
+        for (long slot = extent.getFirstSlot(); slot < extent.getFirstSlot() + 2; slot++) {
+            leader.connection.releaseRequests("put " + StreamLayout.getSlotKey(extent.getStreamId(), slot));
+        }
+        leader.connection.holdRequests(".*");
+        runSeconds(1);
+
+        assertThat(awaitHorizon(startExpiry(fixture.startLeader()))).isEqualTo(1);
+    }
+
+    private CompletableFuture<Response> startExpiry(TestNode node) {
+        return node.shard.executeAsLeader(fixture.newRequest()
+                .setClientTimeMs(fixture.environment.currentTimeMillis())
+                .setExpireVersions(ExpireVersions.newBuilder().setMinAgeMs(20_000))
+                .build());
+    }
+
+    private long awaitHorizon(CompletableFuture<Response> expiry) {
+        return fixture.environment.await(expiry).getReceipt().getVersion();
+    }
+
+    private void runSeconds(int seconds) {
+        fixture.environment.runFor(Duration.ofSeconds(seconds));
+    }
+}

@@ -1,0 +1,52 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class ReadAfterLeaderFailureTest extends StreamTestBase {
+    @Test
+    @ExpectedToFail("The key that does not answer could hold the only copy of an acknowledged segment")
+    void latestVersionIsReadableWhileOneKeyOfTheNextSlotIsLocked() {
+        first.process.kill();
+        reader.connection.holdRequests("get log/.*/\\d+");
+        CompletableFuture<Response> read = reader.startStoreRead(0);
+        runSeconds(10);
+
+        assertThat(read).isCompletedWithValueMatching(Response::hasSnapshot);
+    }
+
+    @Test
+    void resumedLeaderServesNoVersionOfDroppedDatabase() {
+        assertDropIsVisibleAfterPause(3);
+    }
+
+    @Test
+    @ExpectedToFail("Except after a long pause, a read of a given version needs no proof of leadership")
+    void leaderThatWasJustDeposedServesNoVersionOfDroppedDatabase() {
+        assertDropIsVisibleAfterPause(0);
+    }
+
+    private void assertDropIsVisibleAfterPause(int pauseSeconds) {
+        first.commitBlock(0);
+        runSeconds(40);
+        Request.Builder request =
+                newRequest().setGetSnapshot(GetSnapshot.newBuilder().setVersion(1));
+        awaitVersion(first.sendRequest(0, request));
+        first.process.getEnvironment().pause();
+        second.takeOver(0);
+        awaitVersion(second.sendRequest(0, newRequest().setDropDatabase(DropDatabase.getDefaultInstance())));
+
+        runSeconds(pauseSeconds);
+        CompletableFuture<Response> read = first.sendRequest(0, request);
+        first.process.getEnvironment().resume();
+
+        assertThat(environment.await(read).hasSnapshot()).isFalse();
+    }
+}

@@ -1,0 +1,13 @@
+# A locked key stalls reads on MinIO
+
+**Found by** an independent test of the stores. **It is open.**
+
+**Symptom.** A leader was cut off during the upload of a segment. Reads of the latest version and commits waited 30 s, until MinIO dropped that connection.
+
+**Cause.** MinIO appears to lock a key during a conditional upload, so reads and seals of that key wait. A walk needs an answer from every key of the first empty slot.
+
+**Why no answer is safe.** One key confirms a slot (S1). Take a second run in which the upload completed, the leader acknowledged the commit, and only the reads of that key are slow. Every other request gets the same
+answer in both runs. So a reader that stops at this slot, or a candidate that ends the stream there, would lose an acknowledged commit in the second run.
+A fix needs two of three keys to confirm a slot, so that two keys can also end it. That changes the format and the latency of every commit, and was not attempted.
+
+**Test.** `ReadAfterLeaderFailureTest.latestVersionIsReadableWhileOneKeyOfTheNextSlotIsLocked` is expected to fail.
