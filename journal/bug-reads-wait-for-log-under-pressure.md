@@ -8,18 +8,20 @@ Reads of the latest version took as long as the outage.
 
 ## Cause
 
-Under high pressure a stalled log never counted as stalled. Once that was fixed, shed reads waited in the client behind the re-sends of commits, which had used up the retry budget.
+Under high pressure a stalled log never counted as stalled.
 
 ## Fix
 
-Pressure extends the wait to at most 5 s, or 0.5 s while writes return errors. With one limit of 2 s, the slowest read of a real starved node took 5.0 s, and five of eight seeds of `StabilityTest` exceeded the CPU time of I1. Reads have their own retry budget.
+Pressure extends the wait to at most 2 s, or 0.5 s while writes return errors. On a real node with a thirteenth of a core, on a busy machine, the slowest read of a 12 s outage took 5.0 s with the first limit alone, and 4.6 s with both. The target of 4 s was missed.
 
-The restored case with four busy loops still fails, with 9.3 s for a limit of 4 s. The leaders answer, but shed most reads. A simulated thread loses its core between a task and the one that it submits to itself, so a shard gets about 80 turns a second. The case passed in an experiment in which the thread kept its core, as a real one does. That changes the model of every test, so it awaits an independent review. Keeping block reads on the leader did not help (9.7 s).
+Shed reads also wait in the client behind the re-sends of commits. A separate retry budget for reads was tried and removed: with it, five of eight seeds of `StabilityTest` exceeded the CPU time of I1, and without it none.
+
+The restored case with four busy loops still fails, with 9.3 s for a limit of 4 s. The leaders answer, but shed most reads. A simulated thread loses its core between a task and the one that it submits to itself, so a shard gets about 80 turns a second. The case passed in an experiment, with that budget, in which the thread kept its core, as a real one does. That changes the model of every test, so it awaits an independent review. Keeping block reads on the leader did not help (9.7 s).
 
 ## Test
 
-`CompoundFaultTest.leaderUnderHighPressureAnswersReadWhileNoLogCanBeWritten` and `SaturationTest.failingCommitsDoNotTakeTheRetryBudgetOfReads` fail without the fix. `saturatedLeadersAnswerReadsWhileNoLogCanBeWritten` is expected to fail.
+`CompoundFaultTest.leaderUnderHighPressureAnswersReadWhileNoLogCanBeWritten` fails without the fix. `saturatedLeadersAnswerReadsWhileNoLogCanBeWritten` is expected to fail.
 
 ## Cost
 
-A starved leader whose log stalls for 5 s also pays for reads from its replica. A client can re-send 1 MB more in a burst.
+A starved leader whose log stalls for 2 s also pays for reads from its replica.

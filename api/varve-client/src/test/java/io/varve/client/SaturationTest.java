@@ -20,7 +20,6 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
-import io.varve.protocol.v1.SnapshotDescriptor;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -113,24 +112,6 @@ class SaturationTest {
         environment.runFor(Duration.ofMillis(1100));
 
         assertThat(commit).isCompleted();
-    }
-
-    @Test
-    void failingCommitsDoNotTakeTheRetryBudgetOfReads() {
-        cluster.respond(COMMIT, newFailure(FailureCode.NOT_LEADER));
-        cluster.respond(
-                Request.OperationCase.GET_SNAPSHOT,
-                newFailure(FailureCode.OVERLOADED),
-                Response.newBuilder()
-                        .setSnapshot(SnapshotDescriptor.getDefaultInstance())
-                        .build());
-        IntStream.range(0, 2000).forEach(index -> database.newCommit().commitAsync());
-        environment.runFor(Duration.ofSeconds(1));
-
-        CompletableFuture<?> read = database.getSnapshotAsync();
-        environment.runFor(Duration.ofMillis(100));
-
-        assertThat(read).isCompleted();
     }
 
     @Test

@@ -26,12 +26,17 @@ final class CpuModel {
 
     private final VirtualProcess process;
     private final double coldSlowdown;
+
+    /** If false, probes and timers cost as much as other messages and tasks. */
+    private final boolean hasCheapControl;
+
     private long messageNanos;
     private long chargedNanos;
     private long workNanos;
 
     /** {@code coldSlowdown} multiplies the costs at first, as before the code is compiled. */
-    CpuModel(VirtualCluster cluster, VirtualProcess process, double coldSlowdown) {
+    CpuModel(VirtualCluster cluster, VirtualProcess process, double coldSlowdown, boolean hasCheapControl) {
+        this.hasCheapControl = hasCheapControl;
         this.process = process;
         this.coldSlowdown = coldSlowdown;
         cpu = new VirtualCpu(cluster.environment, 1);
@@ -55,7 +60,7 @@ final class CpuModel {
                     : message.request().getSerializedSize();
             boolean isControl =
                     message.request().hasPeer() && !message.request().getPeer().hasStandbyUpdate();
-            messageNanos += (isControl ? CONTROL_NANOS : MESSAGE_NANOS) + BYTE_NANOS * byteCount;
+            messageNanos += (isControl && hasCheapControl ? CONTROL_NANOS : MESSAGE_NANOS) + BYTE_NANOS * byteCount;
         }
     }
 
@@ -67,7 +72,7 @@ final class CpuModel {
 
     /** The I/O thread pays for the messages and store requests since its previous task. */
     private long chargeTask(TaskKind kind) {
-        long nanos = kind == TaskKind.TIMER ? CONTROL_NANOS : TASK_NANOS;
+        long nanos = kind == TaskKind.TIMER && hasCheapControl ? CONTROL_NANOS : TASK_NANOS;
         if (kind == TaskKind.IO) {
             nanos += computeIoNanos() - chargedNanos;
             chargedNanos = computeIoNanos();

@@ -53,6 +53,9 @@ class StabilityTest {
     private final List<CpuModel> cpus = new ArrayList<>();
     private final List<FleetLoad.Phase> phases = new ArrayList<>();
     private final SoftAssertions softly = new SoftAssertions();
+    /** See {@link CpuModel}. */
+    boolean hasCheapControl = true;
+
     private FleetLoad load;
 
     private Work calmWork;
@@ -244,7 +247,7 @@ class StabilityTest {
 
     private void limitCpu(int index, double coldSlowdown) {
         allProcesses.add(cluster.getProcess(index));
-        cpus.add(new CpuModel(cluster, cluster.getProcess(index), coldSlowdown));
+        cpus.add(new CpuModel(cluster, cluster.getProcess(index), coldSlowdown, hasCheapControl));
     }
 
     private FleetLoad.Phase runLoad(String description, int rate, int seconds) {
@@ -303,11 +306,11 @@ class StabilityTest {
         softly.assertThat(streams.sealedProcesses).as("I2").containsExactly(failedProcesses);
     }
 
-    /** Besides {@code forcedCount}, each node may have made two moves of an eighth of its shards. */
+    /** Besides {@code forcedCount}, each node may have moved an eighth of its shards. */
     private void checkEpochs(int forcedCount) {
         softly.assertThat(cluster.countTakeovers() - calmEpochCount)
                 .as("I3: epochs")
-                .isLessThanOrEqualTo(forcedCount + SHARD_COUNT / 4);
+                .isLessThanOrEqualTo(forcedCount + SHARD_COUNT / 8);
     }
 
     private void checkRecovery(int seconds) {

@@ -33,6 +33,9 @@ final class NodeReports {
         long overloadedMillis;
         long outlierMillis;
 
+        /** Since its overload began, while its wait has stayed above half of the threshold. Batching makes that wait oscillate. */
+        long saturatedMillis;
+
         /** As an outlier that is not merely overloaded by its load. The rate of a saturated node can fall briefly. */
         long degradedMillis;
 
@@ -103,6 +106,9 @@ final class NodeReports {
             outlierMillis = isOutlier ? outlierMillis + elapsedMillis : 0;
             degradedMillis = isOutlier && (!isOverloaded || report.getSlowed()) ? degradedMillis + elapsedMillis : 0;
             overloadedMillis = isOverloaded ? overloadedMillis + elapsedMillis : 0;
+            boolean isSaturated = isOverloaded
+                    || (saturatedMillis > 0 && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS / 2);
+            saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
         }
     }

@@ -157,7 +157,7 @@ final class Planner {
                 .filter(other -> other.overloadedMillis > 0)
                 .limit(MAX_OVERLOAD_FACTOR)
                 .count();
-        return entry != null && entry.overloadedMillis >= OVERLOAD_MILLIS * Math.max(1, count);
+        return entry != null && entry.saturatedMillis >= OVERLOAD_MILLIS * Math.max(1, count);
     }
 
     /** Even a cold process can serve idle shards. */

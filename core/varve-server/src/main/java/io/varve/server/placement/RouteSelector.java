@@ -17,7 +17,6 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
     private static final long STALLED_LOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final double MAX_STALL_EXTENSION = 7;
-    private static final double SATURATED_STALL_EXTENSION = 19;
 
     ReadSource selectSource(LeaderState state, ShardLeader leader, CandidateList candidates) {
         Destination standby = candidates
@@ -63,9 +62,7 @@ record RouteSelector(ControlLoop loop, ClusterView view, Membership membership, 
             return false;
         }
         double level = loop.getThreadPressure().getLevel();
-        double extension = membership.getHeartbeat().checkWriteErrors()
-                ? level
-                : level < 1 ? MAX_STALL_EXTENSION * level : SATURATED_STALL_EXTENSION;
+        double extension = membership.getHeartbeat().checkWriteErrors() ? level : MAX_STALL_EXTENSION * level;
         return (double) stallNanos >= (double) STALLED_LOG_NANOS * (1 + extension);
     }
 }

@@ -118,7 +118,7 @@ final class AttemptScheduler {
         if (!request.hasWatch()) {
             latency.recordResponse(attempt.sendNanos, nowNanos);
         }
-        context.flow().getRetryBudget(request).recordCompletion(request, attempt.isClaimed);
+        context.flow().getRetryBudget().recordCompletion(request, attempt.isClaimed);
         if (permit != null) {
             permit.recordCompletion(attempt.sendNanos, TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()));
         } else if (needsPermit()) {
@@ -235,7 +235,7 @@ final class AttemptScheduler {
             return null;
         }
         if (!latency.presumeLoss(attempt.sendNanos, nowNanos)
-                || !context.flow().getRetryBudget(request).tryChargeSpeculation(request)) {
+                || !context.flow().getRetryBudget().tryChargeSpeculation(request)) {
             wakeBy(nowNanos + (nowNanos - attempt.sendNanos) / 2);
             return null;
         }
@@ -259,7 +259,7 @@ final class AttemptScheduler {
     /** Returns null while the request waits for the retry budget. */
     private @Nullable Attempt sendWithClaim(Router.Selection selection, long nowNanos) {
         if (claim == null) {
-            claim = context.flow().getRetryBudget(request).claimResend(request, deadlineNanos, sender);
+            claim = context.flow().getRetryBudget().claimResend(request, deadlineNanos, sender);
         }
         if (!claim.isGranted()) {
             return null;

@@ -26,8 +26,7 @@ public final class FlowController {
     private static final long EXPIRY_INTERVAL_NANOS = Window.SHED_EXPIRY_NANOS / 6;
 
     private final DeadlineQueue deadlines;
-    private final RetryBudget mutationBudget;
-    private final RetryBudget readBudget;
+    private final RetryBudget retryBudget;
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
 
@@ -37,13 +36,11 @@ public final class FlowController {
     public FlowController(DeadlineQueue deadlines, long maxPendingBytes) {
         this.deadlines = deadlines;
         this.maxPendingBytes = maxPendingBytes;
-        mutationBudget = new RetryBudget(deadlines);
-        readBudget = new RetryBudget(deadlines);
+        retryBudget = new RetryBudget(deadlines);
     }
 
-    /** Reads have their own budget, because they must continue while an outage of the log uses up that of mutations. */
-    public RetryBudget getRetryBudget(Request request) {
-        return Requests.getKind(request) == Requests.Kind.READ ? readBudget : mutationBudget;
+    public RetryBudget getRetryBudget() {
+        return retryBudget;
     }
 
     /** Reserves memory for {@code request} until {@code response} completes. Returns why it must not be sent, or null. */

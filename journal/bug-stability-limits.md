@@ -1,0 +1,27 @@
+# The limits of StabilityTest had been loosened
+
+Found by a review of the tests' history.
+
+## Symptom
+
+I3 allowed 64 extra epochs instead of 32, and probes and timers had become cheaper in the CPU model. With other random node ids, a node at 40% of its speed also kept all its shards, at a p99 of 168 ms against a limit of 120 ms.
+
+## Cause
+
+That node's thread wait oscillated between 11 and 23 ms. Each dip below 16 ms restarted the 3 s after which the planner relieves it.
+
+## Fix
+
+The planner keeps counting while the wait stays above 8 ms. The limit on epochs is 32 again.
+
+The earlier CPU model remains unmet. With it, two of six scenarios fail, as they do on release 0.3.0: starved nodes lose their shards, and a crash delays a commit by 1.8 s. No fix was attempted.
+
+The crash scenario is marginal with the present model too. Of seeds 3 to 6, which CI does not run, three failed on 0.3.0 and two after the changes to failure detection.
+
+## Test
+
+`StabilityTest.slowNodeKeepsOnlyTheLoadThatItCanServe` failed without the fix. `ControlCostTest` has the two scenarios, which are expected to fail.
+
+## Cost
+
+A node near its capacity gives shards away sooner. Not measured on real processes.
