@@ -38,7 +38,7 @@ final class RuleMutations {
         assertThat(RuleMutation.readMutations())
                 .extracting(RuleMutation::rule)
                 .hasSameElementsAs(Stream.concat(
-                                IntStream.rangeClosed(1, 18).mapToObj(number -> "R" + number),
+                                IntStream.rangeClosed(1, 19).mapToObj(number -> "R" + number),
                                 IntStream.rangeClosed(1, 16).mapToObj(number -> "S" + number))
                         .toList());
     }
