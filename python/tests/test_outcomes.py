@@ -188,7 +188,8 @@ def test_older_node_is_named(node: ScriptedNode) -> None:
 
 
 def test_request_ids_are_version_7_and_differ_after_fork() -> None:
-    program = "import os, varve; child = os.fork(); print(varve.generate_request_id()); child and os.wait()"
+    # One write for each id, because the two processes share the pipe.
+    program = "import os, varve; pid = os.fork(); print(varve.generate_request_id() + ' ', end=''); pid and os.wait()"
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     first, second = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True).split()
 

@@ -160,7 +160,7 @@ public final class Database {
         return startGetSnapshot(GetSnapshot.newBuilder()).awaitResult();
     }
 
-    /** Returns {@code version}, or throws {@link NotFoundException}. */
+    /** Returns {@code version}, or throws {@link NotFoundException} or {@link VersionExpiredException}. */
     public Snapshot getSnapshot(long version) {
         return startGetSnapshot(GetSnapshot.newBuilder().setVersion(checkVersion(version)))
                 .awaitResult();

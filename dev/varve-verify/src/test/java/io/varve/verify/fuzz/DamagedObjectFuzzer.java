@@ -50,7 +50,9 @@ public final class DamagedObjectFuzzer {
             Response actual = cluster.environment.await(node.handle(request));
             if (actual.hasFailure()) {
                 assertThat(actual.getFailure().getMessage()).contains("'" + key + "'");
-                assertThat(key).matches("(log|streams|shards/" + Requests.getShard(request, 2) + ")/.*");
+                assertThat(key)
+                        .matches(
+                                "(log|streams|shards/%1$d)/.*|revisions/%1$d".formatted(Requests.getShard(request, 2)));
             } else {
                 assertThat(actual.toBuilder().clearLeaderAddress().build()).isEqualTo(expected);
             }
