@@ -46,6 +46,9 @@ beyond a gap would report losses that never happened.
 `RoutingTest.blockReadPostponesLogReplayOnlyWhileTheLeaderAnswersProbes` began to fail because the random node ids changed. It assumed that its second node was a standby, and failed for 5 of 30 seeds before this
 change. It now looks the standby up, and keeps its limit.
 
+The record's swaps at first counted as samples of the latency of small writes. On the saturated link of `OverloadTest`, 7 of 24 seeds then missed its throughput, against 1 without the swaps.
+They no longer count. The mean is now that without the swaps, and 4 of 24 seeds miss it.
+
 ## Cost
 
 - Up to 10 more writes a second for each node, and one more for each commit of a nearly idle node.

@@ -87,6 +87,9 @@ final class Leader {
     /** Runs the first turn of {@code work}. */
     void executeRequest(LeaderWork work) {
         Request request = work.request;
+        if (request.hasExpireVersions()) {
+            epoch.recordDelay();
+        }
         deferExpiries(work);
         if (Requests.getWaitNanos(request) > 0) {
             watchers.awaitChange(request).whenCompleteAsync((ignored, error) -> answerRequest(work), work);

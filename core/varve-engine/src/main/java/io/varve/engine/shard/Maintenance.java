@@ -96,6 +96,7 @@ final class Maintenance {
         repeatTask("release", options.sweepInterval(), () -> {
             // It can take hours, so the release does not wait for it.
             runTask("usage migration", databaseTasks::countOldBlocks);
+            epoch.recordDelay();
             return runTask("expiry by policy", databaseTasks::expireByPolicies)
                     .thenCompose(ignored -> releaser.runRound());
         });
@@ -124,7 +125,7 @@ final class Maintenance {
     private void tickClock() {
         if (!epoch.hasEnded()) {
             epoch.getClock().advanceTime();
-            epoch.recordDelay();
+
             epoch.getListener().onProgress(epoch.getWriter().describeProgress());
             epoch.getLog().store().getEventLoop().schedule(ShardClock.TICK_INTERVAL.toNanos(), this::tickClock);
         }

@@ -165,7 +165,10 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                 failAttempt(error);
                 return;
             }
-            recordLatency(startNanos);
+            // The frequent, tiny swaps of a stream record would make segments seem faster than they are.
+            if (expectedToken == null || requestClass.priority() != Priority.UNHEDGED) {
+                recordLatency(startNanos);
+            }
             client.getWriteFailures().recordConfirmation();
             if (reply instanceof WriteResult.Applied applied) {
                 applied.storeTimeMillis()
