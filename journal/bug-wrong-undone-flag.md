@@ -22,6 +22,9 @@ old inference after it has expired.
 
 Recording truncations, as suggested, would still report the commit as undone when only its empty table is truncated.
 
+The first version let no truncation undo a commit that added no blocks at all. The independent checker of histories flagged that change from 0.3.0, which
+the bug did not require, so such commits keep the earlier answer.
+
 ## Tests
 
 `ReplayScenarioTest`, and the new `UndoneCheck` in the simulation.

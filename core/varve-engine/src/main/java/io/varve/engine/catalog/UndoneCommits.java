@@ -62,8 +62,8 @@ public final class UndoneCommits {
     private static boolean isCleared(TableHead head, CommitReceipt receipt, ChangedTables tables, int index) {
         // A later truncation or re-creation starts a table above every block id of the commit.
         long endBlockId = receipt.getFirstBlockId() + receipt.getAddedBlockCount();
-        if (index >= tables.getHasAddedBlocksCount()) {
-            // Release 0.3.0 did not record whether the table got blocks.
+        if (index >= tables.getHasAddedBlocksCount() || receipt.getAddedBlockCount() == 0) {
+            // Any truncation counts if no added block can be present, or release 0.3.0 did not record their tables.
             return head.getDefinitionVersion() > receipt.getVersion()
                     && head.getFirstBlockId() >= Math.max(endBlockId, receipt.getFirstBlockId() + 1);
         }

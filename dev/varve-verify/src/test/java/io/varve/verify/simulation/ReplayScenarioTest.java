@@ -62,6 +62,15 @@ class ReplayScenarioTest extends ScenarioTestBase {
     }
 
     @Test
+    void truncationUndoesCommitWithoutBlocks() {
+        await(database.newCommit().truncateTable(TABLE).idempotencyKey("job").commitAsync());
+        await(newCommit(database, "a").commitAsync());
+        assertThat(isUndone(JOB)).isFalse();
+        await(database.newCommit().truncateTable(TABLE).commitAsync());
+        assertThat(isUndone(JOB)).isTrue();
+    }
+
+    @Test
     void idOfRefusedRunReportsUndone() {
         RequestId refusedId = generateId();
         assertThrows(
