@@ -10,13 +10,9 @@ class ManySeedsTest {
     private static final int SEED_COUNT = 24;
 
     @Test
-    @ExpectedToFail(
-            value = "Commits need two store writes for 30 s after a saturation",
-            withExceptions = AssertionError.class)
     void boundsLatencyOnSaturatedStoreLink() {
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
-            OverloadTest test = new OverloadTest(seed);
-            test.assertRecovered(test.saturateStoreLink());
+            new OverloadTest(seed).boundsLatencyOnSaturatedStoreLink();
         }
     }
 

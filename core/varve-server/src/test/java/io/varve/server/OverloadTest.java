@@ -26,7 +26,7 @@ class OverloadTest {
     private static final int CAPACITY = 970;
 
     /** {@code error} is null for an acknowledged commit. */
-    record Result(long latencyMillis, Throwable error) {}
+    private record Result(long latencyMillis, Throwable error) {}
 
     private final VirtualCluster cluster;
     private final VarveClient client;
@@ -170,11 +170,6 @@ class OverloadTest {
 
     @Test
     void boundsLatencyOnSaturatedStoreLink() {
-        assertThat(awaitResults(saturateStoreLink())).allMatch(result -> result.error() == null);
-    }
-
-    /** Returns the commits that start 4 s after the overload. {@link ManySeedsTest} checks their latency. */
-    List<CompletableFuture<Result>> saturateStoreLink() {
         // The link carries about 60 blocks a second.
         cluster.getProcess(0).linkNanosPerByte = 500;
         block = new byte[32 << 10];
@@ -186,8 +181,7 @@ class OverloadTest {
 
         assertThat(acknowledgedCount - initialAcknowledgedCount).isGreaterThan(8 * 45);
         offerCommits(10, 4, false);
-        List<CompletableFuture<Result>> earlyCommits = offerCommits(10, 1, false);
-        awaitResults(earlyCommits);
+        assertRecovered(offerCommits(10, 1, false));
         // While the backlog drains, a commit needs an upload and a log write, about 125 ms, and may wait for a pack.
         List<Result> results = awaitResults(offerCommits(10, 8, false));
         assertThat(results)
@@ -199,7 +193,6 @@ class OverloadTest {
         awaitResults(allCommits);
         cluster.runSeconds(35);
         assertRecovered(offerCommits(10, 1, false));
-        return earlyCommits;
     }
 
     @Test
@@ -245,7 +238,7 @@ class OverloadTest {
                 .timeout(Duration.ofSeconds(30));
     }
 
-    void assertRecovered(List<CompletableFuture<Result>> commits) {
+    private void assertRecovered(List<CompletableFuture<Result>> commits) {
         assertThat(awaitResults(commits))
                 .allMatch(result -> result.error() == null)
                 .filteredOn(result -> result.latencyMillis() >= 200)

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * (S5). The log decides a pack's bytes, so any leader may write it. Confined to the shard's event loop.
  */
 public final class Packer {
+    /** A smaller commit is not worth a store write of its own. */
+    public static final int MIN_UPLOAD_BYTES = 16 << 10;
+
     private static final int FULL_PACK_BYTES = 2 << 20;
 
     /** Releasing or checking one block reads the index entry of its pack, which lists all of them. */
@@ -94,11 +97,14 @@ public final class Packer {
     public void addBlocks(Decision decision) {
         PackBuffer pack = buffer == null ? new PackBuffer(decision.getOpenPack()) : buffer;
         buffer = pack;
-        bufferedBytes -= pack.byteCount;
+        long previousBytes = pack.byteCount;
         decision.getInlineBlocks().forEach(pack::addBlock);
-        bufferedBytes += pack.byteCount;
+        bufferedBytes += pack.byteCount - previousBytes;
         pack.checksumSum += decision.getInlineChecksumSum();
-        if (pack.byteCount >= FULL_PACK_BYTES || pack.blockSizes.size() >= FULL_PACK_BLOCK_COUNT) {
+        // A full pack would delay the log for long on a saturated link. A pack for one commit costs as much as an
+        // upload.
+        boolean replacesUpload = writer.isLinkSaturated() && pack.byteCount - previousBytes >= MIN_UPLOAD_BYTES;
+        if (replacesUpload || pack.byteCount >= FULL_PACK_BYTES || pack.blockSizes.size() >= FULL_PACK_BLOCK_COUNT) {
             closePack();
         }
     }

@@ -55,6 +55,10 @@ public final class WriteWindow {
         return blocker;
     }
 
+    public synchronized long getPendingBytes() {
+        return pendingBytes;
+    }
+
     private synchronized long startWrite(long byteCount) {
         pendingBytes += byteCount;
         pendingCount++;

@@ -43,6 +43,7 @@ final class Leader {
     private final UploadGenerations uploadGenerations;
     private final CommitStepper commitStepper;
     private final LogShare logShare;
+    private final LinkBudget linkBudget;
     private final ReadCounter readCounter;
     private final RenewalAttempts renewalAttempts = new RenewalAttempts();
     private final MemoryPool memoryPool;
@@ -53,6 +54,7 @@ final class Leader {
         EngineOptions options = context.options();
         this.eventLoop = epoch.getLog().store().getEventLoop();
         this.logShare = new LogShare(epoch.getEnvironment(), context.neighborEndNanos());
+        this.linkBudget = new LinkBudget(epoch);
         this.epoch = epoch;
         this.watchers = new Watchers(epoch);
         this.readCounter = new ReadCounter(epoch);
@@ -91,6 +93,7 @@ final class Leader {
             epoch.recordDelay();
         }
         deferExpiries(work);
+        linkBudget.updateSaturation();
         if (Requests.getWaitNanos(request) > 0) {
             watchers.awaitChange(request).whenCompleteAsync((ignored, error) -> answerRequest(work), work);
         } else if (needsCredit(work) ? exceedsBacklog(request) : work.isMutation && isMemoryExhausted()) {
@@ -153,7 +156,7 @@ final class Leader {
                         || !logShare.tryInline(
                                 request.getDatabase(),
                                 blockBytes,
-                                epoch.getWriter().isLinkSaturated(),
+                                linkBudget.isExhaustedFor(request),
                                 work.getArrivalNanos()));
     }
 

@@ -1,5 +1,6 @@
 package io.varve.engine.shard;
 
+import io.varve.engine.block.Packer;
 import io.varve.engine.flow.UsageMeter;
 import io.varve.protocol.runtime.Environment;
 import java.util.concurrent.TimeUnit;
@@ -9,9 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 final class LogShare {
     /** A database may always write this many times the bytes of all light neighbors together. */
     private static final int NEIGHBOR_FACTOR = 3;
-
-    /** A smaller commit is not worth a store write of its own. */
-    private static final int MIN_UPLOAD_BYTES = 16 << 10;
 
     private static final long NEIGHBOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -33,7 +31,7 @@ final class LogShare {
      * (R3). Redirected bytes count too, so that a database over its quota stays out of the log.
      */
     boolean tryInline(String database, long blockBytes, boolean isLinkSaturated, long nowNanos) {
-        if (blockBytes < MIN_UPLOAD_BYTES) {
+        if (blockBytes < Packer.MIN_UPLOAD_BYTES) {
             // All shards share the value, so most commits only read it.
             if (neighborEndNanos.get() - nowNanos < NEIGHBOR_TIMEOUT_NANOS / 2 && !usage.isHeavy(database)) {
                 neighborEndNanos.set(nowNanos + NEIGHBOR_TIMEOUT_NANOS);

@@ -61,9 +61,15 @@ final class CongestionDetector {
         return isLargeWrite(request) && score >= MAX_SCORE / 2 ? lastSlowNanos : 0;
     }
 
-    /** Returns a value from 0 to 1, which is reached where {@link #getQueueingNanos} becomes positive. */
+    /**
+     * Returns a value from 0 to 1, which is reached where {@link #getQueueingNanos} becomes positive. It stays 1 during a
+     * saturation, because the clients' windows then shorten the queue until the writes no longer count as slow.
+     */
     synchronized double getPressure(HedgePolicy.RequestClass request) {
-        return isLargeWrite(request) ? Math.min(1, 2.0 * score / MAX_SCORE) : 0;
+        if (!isLargeWrite(request)) {
+            return 0;
+        }
+        return isSaturated() ? 1 : Math.min(1, 2.0 * score / MAX_SCORE);
     }
 
     private static boolean isLargeWrite(HedgePolicy.RequestClass request) {

@@ -18,10 +18,12 @@ class CongestionDetectorTest {
         assertThat(detector.isSaturated()).isTrue();
 
         recordWrites(200, 40, 100);
-        assertThat(detector.getPressure(LARGE_WRITE)).isZero();
+        assertThat(detector.getQueueingNanos(LARGE_WRITE)).isZero();
+        assertThat(detector.getPressure(LARGE_WRITE)).isOne();
         assertThat(detector.isSaturated()).isTrue();
 
         recordWrites(100, 40, 100);
+        assertThat(detector.getPressure(LARGE_WRITE)).isZero();
         assertThat(detector.isSaturated()).isFalse();
     }
 

@@ -247,10 +247,16 @@ final class AttemptScheduler {
 
     /** Returns null while the request waits in the window of {@code selection}. */
     private @Nullable Attempt sendWithPermit(Router.Selection selection, long nowNanos) {
-        if (permit == null && needsPermit()) {
-            windowLatency = selection.latency();
-            permit = context.flow()
+        // The window of a former leader would shrink to its minimum beside that of the new one.
+        boolean hasNewLeader = selection.node() == selection.leader() && selection.latency() != windowLatency;
+        if (permit == null ? needsPermit() : hasNewLeader) {
+            Window.Permit requested = context.flow()
                     .requestPermit(selection.latency(), request.getDatabase(), startNanos, deadlineNanos, sender);
+            if (requested != null || permit == null) {
+                releasePermit();
+                permit = requested;
+                windowLatency = selection.latency();
+            }
         }
         isPermitUsed = permit != null && permit.isGranted();
         return permit == null || isPermitUsed ? new Attempt(selection, nowNanos, false) : null;

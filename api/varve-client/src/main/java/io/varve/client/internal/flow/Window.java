@@ -95,7 +95,7 @@ public final class Window {
     private long requestCount;
 
     @GuardedBy("this")
-    private long grantCount;
+    private long grantsSinceBacklogTurn;
 
     @GuardedBy("this")
     private long backlogGrantCount;
@@ -189,7 +189,8 @@ public final class Window {
 
     @GuardedBy("this")
     private void grantWaitingPermits() {
-        while (activeCount < size.getSize() && hasWaitingCalls()) {
+        // In its turn the backlog gets the spare permit, which successive new calls could otherwise keep forever.
+        while (activeCount < size.getSize() + (isBacklogTurn() ? 1 : 0) && hasWaitingCalls()) {
             Permit permit = removeNextCall();
             evictableCalls.remove(permit);
             grantPermit(permit);
@@ -198,8 +199,13 @@ public final class Window {
     }
 
     @GuardedBy("this")
+    private boolean isBacklogTurn() {
+        return grantsSinceBacklogTurn >= BACKLOG_PERMIT_INTERVAL && !backlog.isEmpty();
+    }
+
+    @GuardedBy("this")
     private Permit removeNextCall() {
-        boolean isBacklogTurn = grantCount % BACKLOG_PERMIT_INTERVAL == 0 && !backlog.isEmpty();
+        boolean isBacklogTurn = isBacklogTurn();
         while (!isBacklogTurn && !recentCalls.isEmpty()) {
             Permit permit = recentCalls.removeNext();
             if (deadlines.getTimeNanos() - permit.startNanos < RECENT_NANOS) {
@@ -207,13 +213,14 @@ public final class Window {
             }
             backlog.add(permit);
         }
+        grantsSinceBacklogTurn = 0;
         return ++backlogGrantCount % NEWEST_PERMIT_INTERVAL == 0 ? backlog.removeNewest() : backlog.removeNext();
     }
 
     @GuardedBy("this")
     private void grantPermit(Permit permit) {
         activeCount++;
-        grantCount++;
+        grantsSinceBacklogTurn++;
         permit.grantRound = size.getRound();
         permit.isGranted = true;
     }

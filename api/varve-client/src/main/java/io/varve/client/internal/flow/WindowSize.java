@@ -101,7 +101,10 @@ final class WindowSize {
 
     private void finishRound(double maxFactor) {
         long latencyNanos = Math.max(DeadlineQueue.TICK_NANOS, roundLatencySumNanos / roundSampleCount);
-        if (size <= Math.max(INITIAL_SIZE, referenceSize / 2) && referenceSize > 0) {
+        // Between small sizes the latency differs by less than its noise, so only the smallest one shows that no queue
+        // is left.
+        double comparedSize = referenceSize < MIN_ROUND_SAMPLE_COUNT ? INITIAL_SIZE : referenceSize / 2;
+        if (size <= comparedSize && referenceSize > 0) {
             // If half the size leaves the same latency, that has another cause, such as the store or other clients.
             if (LATENCY_TOLERANCE * latencyNanos > referenceLatencyNanos) {
                 targetLatencyNanos = Math.max(targetLatencyNanos, LATENCY_TOLERANCE * latencyNanos);
