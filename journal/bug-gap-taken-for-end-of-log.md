@@ -46,8 +46,9 @@ beyond a gap would report losses that never happened.
 `RoutingTest.blockReadPostponesLogReplayOnlyWhileTheLeaderAnswersProbes` began to fail because the random node ids changed. It assumed that its second node was a standby, and failed for 5 of 30 seeds before this
 change. It now looks the standby up, and keeps its limit.
 
-The record's swaps at first counted as samples of the latency of small writes. On the saturated link of `OverloadTest`, 7 of 24 seeds then missed its throughput, against 1 without the swaps.
-They no longer count. The mean is now that without the swaps, and 4 of 24 seeds miss it.
+Ten swaps a second slowed an overloaded node: `OverloadTest.drainsBacklogAtNearlyFullCapacity` failed for 9 of 12 seeds, and for none without them. A writer with segments in flight now swaps once a second
+while it is short of CPU time or its writes are slow, which widens the window to that second. All 12 seeds pass. On the saturated link, the mean throughput of 24 seeds is still 6% below that without the swaps, and 8 of them
+miss the test's limit instead of 1. Leaving the swaps out of the latency statistics restored that mean, but did not help the backlog, and two placement tests then failed, so it was undone.
 
 ## Cost
 

@@ -165,10 +165,7 @@ final class WriteOperation extends StoreOperation<Optional<String>> {
                 failAttempt(error);
                 return;
             }
-            // The frequent, tiny swaps of a stream record would make segments seem faster than they are.
-            if (expectedToken == null || requestClass.priority() != Priority.UNHEDGED) {
-                recordLatency(startNanos);
-            }
+            recordLatency(startNanos);
             client.getWriteFailures().recordConfirmation();
             if (reply instanceof WriteResult.Applied applied) {
                 applied.storeTimeMillis()

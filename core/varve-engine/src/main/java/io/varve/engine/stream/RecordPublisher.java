@@ -11,17 +11,24 @@ final class RecordPublisher {
     /** Bounds the swaps of a busy stream, whose segments declare their predecessors durable meanwhile. */
     private static final long MIN_SWAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Applies while segments are in flight, and CPU time is short or their writes are slow. */
+    private static final long OVERLOADED_SWAP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final StoreClient store;
     private final StreamWriter writer;
 
     private StreamRecord record;
     private long trimSlot;
+    private long lastSwapNanos;
     private boolean isPublishing;
 
     RecordPublisher(StoreClient store, StreamWriter writer, StreamRecord record) {
         this.store = store;
         this.writer = writer;
         this.record = record;
+        this.lastSwapNanos = store.getEnvironment().nanoTime();
     }
 
     /** Returns the last record that the store has confirmed. */
@@ -40,7 +47,12 @@ final class RecordPublisher {
             return;
         }
         isPublishing = true;
-        long nextSwapNanos = store.getEnvironment().nanoTime() + MIN_SWAP_INTERVAL_NANOS;
+        long nowNanos = store.getEnvironment().nanoTime();
+        if (nowNanos - lastSwapNanos < OVERLOADED_SWAP_INTERVAL_NANOS && isOverloaded(nowNanos)) {
+            resumeAt(nowNanos + SLOW_WRITE_NANOS);
+            return;
+        }
+        lastSwapNanos = nowNanos;
         // The swap fails only once the writer has stopped.
         record.publishProgress(store, trimSlot, durableSlot).thenAccept(swapped -> {
             if (swapped.isEmpty()) {
@@ -48,10 +60,20 @@ final class RecordPublisher {
                 return;
             }
             record = swapped.get();
-            store.getEventLoop().schedule(nextSwapNanos - store.getEnvironment().nanoTime(), () -> {
-                isPublishing = false;
-                publishProgress();
-            });
+            resumeAt(nowNanos + MIN_SWAP_INTERVAL_NANOS);
+        });
+    }
+
+    private boolean isOverloaded(long nowNanos) {
+        return writer.getOldestWriteNanos().stream()
+                .anyMatch(startNanos -> nowNanos - startNanos > SLOW_WRITE_NANOS
+                        || store.getEnvironment().getThreadPressure().getLevel() > 0);
+    }
+
+    private void resumeAt(long timeNanos) {
+        store.getEventLoop().schedule(timeNanos - store.getEnvironment().nanoTime(), () -> {
+            isPublishing = false;
+            publishProgress();
         });
     }
 }
