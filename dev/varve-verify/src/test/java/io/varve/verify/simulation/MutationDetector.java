@@ -3,7 +3,6 @@ package io.varve.verify.simulation;
 import com.google.common.base.Splitter;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -29,9 +28,9 @@ public final class MutationDetector {
 
     private MutationDetector() {}
 
-    /** Returns the names of the scenario tests that fail. */
-    public static List<String> listFailedScenarios() throws ReflectiveOperationException {
-        List<String> names = new ArrayList<>();
+    /** Returns the name of the first scenario test that fails. */
+    public static Optional<String> findFailedScenario() throws ReflectiveOperationException {
+
         for (Class<? extends Scenario> scenarioClass : SCENARIO_CLASSES) {
             for (Method method : scenarioClass.getDeclaredMethods()) {
                 if (method.isAnnotationPresent(Test.class)) {
@@ -41,12 +40,12 @@ public final class MutationDetector {
                         method.invoke(scenario);
                         scenario.checkInvariants();
                     } catch (InvocationTargetException | AssertionError e) {
-                        names.add(method.getName());
+                        return Optional.of(method.getName());
                     }
                 }
             }
         }
-        return names.stream().sorted().toList();
+        return Optional.empty();
     }
 
     /** Describes the first of {@code seedCount} seeds that fails. */

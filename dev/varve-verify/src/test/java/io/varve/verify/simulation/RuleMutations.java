@@ -2,11 +2,9 @@ package io.varve.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Shows that the checks can fail: it breaks each rule in turn, and prints which checks notice. Its name keeps it
+ * Shows that the checks can fail: it breaks each rule in turn, and prints the first check that notices. Its name keeps it
  * out of the default test run. docs/simulation.md describes its properties.
  */
 final class RuleMutations {
@@ -29,7 +27,7 @@ final class RuleMutations {
     /** Otherwise every mutation would seem to be detected. */
     @BeforeAll
     static void checkUnmutatedCode() throws ReflectiveOperationException {
-        assertThat(MutationDetector.listFailedScenarios()).isEmpty();
+        assertThat(MutationDetector.findFailedScenario()).isEmpty();
         assertThat(MutationDetector.findFailedSeed(SEED_COUNT)).isEmpty();
     }
 
@@ -49,17 +47,17 @@ final class RuleMutations {
     void checksDetectMutation(RuleMutation mutation, @TempDir Path directory) throws Exception {
         try (URLClassLoader loader = mutation.compileOverlay(directory)) {
             Class<?> detector = loader.loadClass(MutationDetector.class.getName());
-            List<?> scenarios =
-                    (List<?>) detector.getMethod("listFailedScenarios").invoke(null);
+            Optional<?> scenario =
+                    (Optional<?>) detector.getMethod("findFailedScenario").invoke(null);
             Optional<?> seed = (Optional<?>)
                     detector.getMethod("findFailedSeed", int.class).invoke(null, SEED_COUNT);
             System.out.printf(
                     "| %s | %s | %s | %s |%n",
                     mutation.rule(),
                     mutation.description(),
-                    Joiner.on(", ").join(scenarios),
+                    scenario.map(Object::toString).orElse(""),
                     seed.map(Object::toString).orElse(""));
-            assertThat(seed.isPresent() || !scenarios.isEmpty())
+            assertThat(seed.isPresent() || scenario.isPresent())
                     .as("detection of " + mutation)
                     .isTrue();
         }
