@@ -16,7 +16,7 @@ R17. A node id is new at each start, so the record of a node on the copy exists 
 
 The copy's node still finds the original's nodes in its records and roots. It neither forwards to nor reports a node with which no entries were exchanged. Otherwise the copy's clients would commit to the original.
 
-A node of 0.3.0 checks nothing, so a new node introduces itself to one only after that node has found its record and probed it. The first version trusted a record that changed, and an independent review defeated that with a replicated bucket. Requests without a sender are accepted only while a member is of 0.3.0.
+A node of 0.3.0 checks nothing, so a new node introduces itself to one only after that node has found its record and probed it. The first version trusted a record that changed, and an independent review defeated that with a replicated bucket. That weaker test remains for release 0.1.0, which cannot read newer records: without it, `UpgradeTest` left the client of a resumed node without an answer. Requests without a sender are accepted only while a member is of 0.3.0.
 
 Rejected by argument: answering an unknown sender as a wrong receiver. A paused node whose record was deleted would take all its peers for dead.
 

@@ -83,6 +83,10 @@ public record ObjectFormat(long clusterId) {
         return new ObjectFormat(sliceTrailer(key, suffix.bytes()).getLong(CLUSTER_ID_OFFSET));
     }
 
+    public static int getFormatVersion(String key, StoredObject suffix) {
+        return Short.toUnsignedInt(sliceTrailer(key, suffix.bytes()).getShort(VERSION_OFFSET));
+    }
+
     /** Returns the combined size of the footer and the trailer. */
     static int getRequiredSuffixSize(String key, StoredObject suffix) {
         int footerSize = sliceTrailer(key, suffix.bytes()).getInt(FOOTER_SIZE_OFFSET);

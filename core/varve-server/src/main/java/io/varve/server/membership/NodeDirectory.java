@@ -1,5 +1,7 @@
 package io.varve.server.membership;
 
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.Failures;
 import io.varve.protocol.NodeIdentities;
@@ -10,6 +12,7 @@ import io.varve.protocol.v1.NodeDescriptor;
 import io.varve.protocol.v1.NodeRecord;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.Probe;
+import io.varve.storage.ByteRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -153,9 +156,30 @@ final class NodeDirectory {
                 .allMatch(observation -> observation != null && (observation.isExpired || observation.isUnchanged));
     }
 
+    /** Release 0.1.0 cannot read this node's record. That its own record changes is the only evidence of a shared store. */
+    private void admitIfFormatVersion1(NodeDescriptor node) {
+        String key = Heartbeat.KEY_PREFIX + node.getId();
+        loop.awaitResult(
+                "read the format version of " + key,
+                store.readObject(
+                                key,
+                                ByteRange.all(),
+                                Priority.FOREGROUND,
+                                object -> ObjectFormat.getFormatVersion(key, object))
+                        .thenApply(version -> version.orElse(0)),
+                version -> {
+                    if (version.orElse(0) == 1) {
+                        view.mergeMember(Member.newBuilder().setNode(node).build());
+                    }
+                });
+    }
+
     private void updateObservation(String id, Observation observation, Optional<NodeRecord> record) {
         if (record.isPresent() && record.get().getSequence() != observation.sequence) {
             observation.hasChanged |= observation.sequence != 0;
+            if (observation.hasChanged && unverifiedIds.contains(id)) {
+                admitIfFormatVersion1(record.get().getNode());
+            }
 
             observation.sequence = record.get().getSequence();
             observation.changeMillis = loop.getUptimeMillis();
