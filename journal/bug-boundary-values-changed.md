@@ -18,3 +18,8 @@ the test of pairs accepts either result.
 **Test.** `TypePairTest`, `ExactImportTest`, `TableRewriterTest.upsertReplacesKeyInAnotherSpelling` and `test_boundary_values.py`.
 
 **Cost.** Such values are refused. Speed was not measured.
+
+**Review.** An independent review found two gaps, which `ExactImportTest.refusesNestedTextThatWouldChange` now shows. `None` was refused only beside a
+quoted ASCII word; now any quotes that SQL text would not have count. The text of `pandas.Timestamp.max` still became an infinity; now no finite time is
+encoded as one. The rule for floats was [undone](bug-upsert-missed-keys-of-earlier-import.md). `[None]` and `['a,b', None]` stay open: they are also the
+SQL text of lists with the string `None`, which exports have written.

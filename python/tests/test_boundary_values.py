@@ -156,3 +156,27 @@ def test_running_append_follows_rename_after_expiry(
     monkeypatch.setattr(Job, "send_attempt", send_after_rename)
     database.get_table("events").append({"a": np.arange(row_count)})
     assert database.get_snapshot().read_table("events").to_arrow().to_pydict() == {"b": [*range(row_count)]}
+
+
+def test_sql_reads_nested_struct_beside_wide_absent_column(cluster: LocalCluster, database: varve.Database) -> None:
+    customers = [{"address": {"zip": index}} for index in range(10_000)]
+    database.get_table("events").append({"customer": customers})
+    cluster.run_command("table", "add-column", database.name, "events", "embedding=FLOAT[1536]")
+    assert database.sql("FROM events").to_arrow()["customer"].to_pylist() == customers
+
+
+@pytest.mark.parametrize("index_name", ["city", None])
+def test_dictionary_may_list_index_of_its_series(database: varve.Database, index_name: str | None) -> None:
+    totals = pd.Series([1, 2], pd.Index(["Lima", "Oslo"], name=index_name))
+    with pytest.raises(ValueError, match="one name and different values" if index_name else "unnamed index"):
+        database.get_table("events").append({"city": ["Oslo", "Lima"], "total": totals})
+    database.get_table("events").append({"City": iter(totals.index), "total": totals})
+    assert database.sql("FROM events").to_arrow().to_pydict() == {"City": ["Lima", "Oslo"], "total": [1, 2]}
+
+
+def test_float_enters_decimal_by_shortest_text(database: varve.Database) -> None:
+    decimals = pa.array([Decimal("123456789012.34")], pa.decimal128(38, 18))
+    database.get_table("events").append({"decimal": decimals, "double": [123456789012.34]})
+    database.get_table("events").append({"decimal": [123456789012.34], "double": decimals})
+    first_row, second_row = database.get_snapshot().read_table("events").to_arrow().to_pylist()
+    assert first_row == second_row

@@ -26,7 +26,8 @@ def convert_to_arrow(frame: Frame) -> pa.Table | pa.RecordBatch:
     elif _is_instance(frame, "polars", "DataFrame"):
         columns = [(column.name, column) for column in frame.get_columns()]
     elif isinstance(frame, Mapping):
-        columns = _list_series_index_columns(frame) + list(frame.items())
+        columns = [(str(name), _convert_column(str(name), values)) for name, values in frame.items()]
+        columns = _list_series_index_columns(frame, dict(columns)) + columns
     else:
         return pa.table(frame)
     return pa.table(
@@ -63,7 +64,7 @@ def _list_index_columns(frame: "pandas.DataFrame") -> list[tuple[Any, Any]]:
     return columns
 
 
-def _list_series_index_columns(frame: Mapping[Any, Any]) -> list[tuple[Any, Any]]:
+def _list_series_index_columns(frame: Mapping[Any, Any], arrays: dict[str, Any]) -> list[tuple[Any, Any]]:
     """Columns pair by position, so all pandas series among them must have one index."""
     series = {name: values for name, values in frame.items() if _is_instance(values, "pandas", "Series")}
     if not series:
@@ -74,8 +75,22 @@ def _list_series_index_columns(frame: Mapping[Any, Any]) -> list[tuple[Any, Any]
             raise ValueError(f"Column '{name}' has another index than the first series; pass a pandas.DataFrame")
     if any(_is_instance(values, "pandas", "Index") and values.equals(index) for values in frame.values()):
         return []
-    levels = _list_index_columns(sys.modules["pandas"].DataFrame(index=index))
-    return [(name, level) for name, level in levels if name not in frame]
+    is_unnamed_label = list(index.names) == [None] and index.dtype.kind not in "iu"
+    if is_unnamed_label and any(_holds_level(array, index) for array in arrays.values()):
+        return []
+    lower_case_arrays = {name.lower(): array for name, array in arrays.items()}
+    columns = []
+    for name, level in _list_index_columns(sys.modules["pandas"].DataFrame(index=index)):
+        array = lower_case_arrays.get(str(name).lower())
+        if array is None:
+            columns.append((name, level))
+        elif not _holds_level(array, level):
+            raise ValueError(f"The series' index and the column '{name}' have one name and different values")
+    return columns
+
+
+def _holds_level(array: pa.Array | pa.ChunkedArray, level: Frame) -> bool:
+    return bool(array.to_pylist() == _convert_column(str(level.name or "index"), level).to_pylist())
 
 
 def _has_same_values(level: Frame, column: Frame) -> bool:

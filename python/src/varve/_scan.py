@@ -136,7 +136,12 @@ def _add_null_columns(batches: list[pa.RecordBatch], schema: pa.Schema) -> Itera
         for start in range(0, len(batch), slice_row_count):
             count = min(slice_row_count, len(batch) - start)
             columns = [
-                arrays[field.name].slice(start, count) if field.name in arrays else nulls[field.name][:count]
+                _slice_array(arrays[field.name], start, count) if field.name in arrays else nulls[field.name][:count]
                 for field in schema
             ]
             yield pa.record_batch(columns, schema)
+
+
+def _slice_array(array: pa.Array, start: int, count: int) -> pa.Array:
+    """The result has the offset 0, because DuckDB does not apply a struct's offset to its grandchildren."""
+    return pa.concat_arrays([array.slice(start, count)]) if start else array.slice(0, count)

@@ -9,7 +9,6 @@ import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.FixedSizeBinaryVector;
-import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.FloatingPointVector;
 import org.apache.arrow.vector.IntervalDayVector;
 import org.apache.arrow.vector.IntervalYearVector;
@@ -37,10 +36,7 @@ final class ScalarConverter {
             FixedPoint encoding = FixedPoint.ofType(type);
             return index -> {
                 try {
-                    return encoding.encodeValue(
-                            source instanceof FloatingPointVector numbers
-                                    ? readFloat(numbers, index, encoding.scale())
-                                    : readNumber(source, index));
+                    return encoding.encodeValue(readNumber(source, index));
                 } catch (IllegalArgumentException e) {
                     throw new InexactValueException(column, formatNumber(source, index));
                 }
@@ -61,26 +57,16 @@ final class ScalarConverter {
     private static byte[] convertToFloatingPoint(FieldVector source, int index, Column column) {
         BigDecimal exact = source instanceof FloatingPointVector ? null : readNumber(source, index);
         double value = exact == null ? ((FloatingPointVector) source).getValueAsDouble(index) : exact.doubleValue();
-        if ((exact != null
-                        && convertToDecimal(value, Double.toString(value), exact.scale())
-                                        .compareTo(exact)
-                                != 0)
+        if ((exact != null && convertToDecimal(value).compareTo(exact) != 0)
                 || (column.type().equals(ColumnType.FLOAT) && (float) value != value && !Double.isNaN(value))) {
             throw new InexactValueException(column, formatNumber(source, index));
         }
         return ScalarText.encodeFloatingPoint(value, column.type());
     }
 
-    /** Above {@code scale} decimals, {@code value} counts as its text. Throws {@link NumberFormatException} unless it is finite. */
-    private static BigDecimal convertToDecimal(double value, String shortestText, int scale) {
-        BigDecimal exact = new BigDecimal(value);
-        return exact.scale() <= scale ? exact : new BigDecimal(shortestText);
-    }
-
-    private static BigDecimal readFloat(FloatingPointVector source, int index, int scale) {
-        double value = source.getValueAsDouble(index);
-        return convertToDecimal(
-                value, source instanceof Float8Vector ? Double.toString(value) : Float.toString((float) value), scale);
+    /** A fraction counts as its shortest text. Throws {@link NumberFormatException} unless {@code value} is finite. */
+    private static BigDecimal convertToDecimal(double value) {
+        return value == Math.rint(value) ? new BigDecimal(value) : BigDecimal.valueOf(value);
     }
 
     private static String formatNumber(FieldVector source, int index) {
@@ -90,7 +76,9 @@ final class ScalarConverter {
     }
 
     private static BigDecimal readNumber(FieldVector source, int index) {
-
+        if (source instanceof FloatingPointVector numbers) {
+            return convertToDecimal(numbers.getValueAsDouble(index));
+        }
         if (source instanceof UInt8Vector unsigned) {
             return new BigDecimal(unsigned.getObjectNoOverflow(index));
         }

@@ -73,8 +73,15 @@ final class ScalarText {
     /** Encodes the date, time or timestamp that is {@code seconds} after its epoch. */
     static byte[] encodeSeconds(BigDecimal seconds, ColumnType type) {
         BigDecimal unitSeconds = BigDecimal.valueOf(ArrowTypes.getUnitNanos(type.getArrowType()), 9);
-        return encodeUnits(
-                seconds.divide(unitSeconds, 0, RoundingMode.UNNECESSARY).longValueExact(), type);
+        long count = seconds.divide(unitSeconds, 0, RoundingMode.UNNECESSARY).longValueExact();
+        if (Math.abs(count) == getInfinity(type)) {
+            throw new ArithmeticException("SQL would read the finite time as an infinity");
+        }
+        return encodeUnits(count, type);
+    }
+
+    private static long getInfinity(ColumnType type) {
+        return type.equals(ColumnType.DATE) ? Integer.MAX_VALUE : Long.MAX_VALUE;
     }
 
     static byte[] encodeInterval(int months, int days, BigDecimal seconds) {
@@ -143,7 +150,7 @@ final class ScalarText {
 
     private static byte[] parseDateTime(String text, ColumnType type) {
         if (text.equals("infinity") || text.equals("-infinity")) {
-            long infinity = type.equals(ColumnType.DATE) ? Integer.MAX_VALUE : Long.MAX_VALUE;
+            long infinity = getInfinity(type);
             return encodeUnits(text.startsWith("-") ? -infinity : infinity, type);
         }
         Matcher parts = matchText(DATE_TIME, text);

@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.varve.protocol.runtime.WorkMeter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The syntax of the types whose vectors hold text. */
@@ -28,6 +30,7 @@ final class TextFormats {
     private static final Pattern NON_FINITE_NUMBER =
             Pattern.compile("(?i)(?<![^\\s\\[,:])-?(nan|inf(inity)?)(?![^\\s\\],}])");
 
+    private static final Pattern JSON_STRING_OR_SPACE = Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\")|\\s+");
     private static final Pattern BIT = Pattern.compile("[01]+");
     private static final Pattern BIGNUM = Pattern.compile("-?\\d+");
     private static final Pattern TIME_WITH_OFFSET =
@@ -65,16 +68,35 @@ final class TextFormats {
         };
     }
 
-    /** Returns one spelling for all valid texts of a value of a {@link ColumnType.Kind#FORMATTED_TEXT} type. */
+    /** Returns one spelling for all valid texts of a value of a {@link ColumnType.Kind#FORMATTED_TEXT} type, or of JSON. */
     static String normalizeText(String text, ColumnType type) {
         return switch (type.toSql()) {
             case "BIT" -> text;
+            case "JSON" ->
+                JSON_STRING_OR_SPACE
+                        .matcher(text)
+                        .replaceAll(match -> match.group(1) == null
+                                ? ""
+                                : Matcher.quoteReplacement(normalizeJsonString(match.group())));
             case "BIGNUM" -> text.replaceFirst("^(-?)0+(?=\\d)", "$1").replaceFirst("^-0$", "0");
             default ->
                 text.replaceFirst("([.]\\d*[1-9])0*|[.]0+", "$1")
                         .replaceFirst("(:00)+$", "")
                         .replaceFirst("-00$", "+00");
         };
+    }
+
+    /** Returns the content of the JSON string {@code literal}, or throws {@link IllegalArgumentException}. */
+    static String parseJsonString(String literal) {
+        try (JsonParser parser = JSON.createParser(literal)) {
+            return parser.nextTextValue();
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    private static String normalizeJsonString(String literal) {
+        return literal.contains("\\") ? new TextNode(parseJsonString(literal)).toString() : literal;
     }
 
     private static Pattern getPattern(ColumnType type) {

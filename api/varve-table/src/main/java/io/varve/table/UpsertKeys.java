@@ -200,7 +200,7 @@ final class UpsertKeys {
     private static IntFunction<byte[]> createKeyReader(ArrowArray array, Column column) {
         return switch (column.type().getKind()) {
             case FLOATING_POINT -> requireNonNull(SortKeys.createKeyEncoder(array));
-            case FORMATTED_TEXT ->
+            case FORMATTED_TEXT, JSON ->
                 row -> TextFormats.normalizeText(new String(array.getBytes(row), UTF_8), column.type())
                         .getBytes(UTF_8);
             default -> array::getBytes;

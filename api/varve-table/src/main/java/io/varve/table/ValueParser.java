@@ -2,12 +2,10 @@ package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.table.ColumnType.Kind;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.BitSet;
@@ -42,7 +40,9 @@ final class ValueParser {
     private static final int MAX_SHARED_TEXT_BYTES = 4 << 20;
 
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.)");
-    private static final Pattern PLAIN_WORD = Pattern.compile("(?i)(?!null$)\\w([\\w ]*\\w)?");
+
+    /** Occurs in exactly the strings that SQL text quotes. */
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)^(null)?\\z|^\\s|\\s\\z|[\"'(),:=\\[\\]{}]");
 
     private final String text;
     private final boolean isStoredText;
@@ -134,10 +134,10 @@ final class ValueParser {
         }
     }
 
-    /** SQL text quotes no plain word. Python's text does, and its unquoted None or nan is no string. */
+    /** SQL text has single quotes, and only where it needs them. Other quotes may be Python's, whose None or nan is no string. */
     private void checkQuoting(String scalar, boolean isQuoted) {
         hasQuotedWord = hasQuotedWord
-                || (isQuoted && !isJsonText && PLAIN_WORD.matcher(scalar).matches());
+                || (isQuoted && (isJsonText || !NEEDS_QUOTES.matcher(scalar).find()));
         hasUnquotedNone |= !isQuoted && (scalar.equals("None") || scalar.equals("nan"));
         checkArgument(!hasQuotedWord || !hasUnquotedNone);
     }
@@ -286,11 +286,7 @@ final class ValueParser {
             isJsonText = true;
             skipQuoted();
             reserveCopy(start);
-            try (JsonParser parser = TextFormats.JSON.createParser(text.substring(start, position))) {
-                return parser.nextTextValue();
-            } catch (IOException e) {
-                throw new IllegalArgumentException(e);
-            }
+            return TextFormats.parseJsonString(text.substring(start, position));
         }
         skipUnquoted(delimiters, isJson);
         checkArgument(position > start);

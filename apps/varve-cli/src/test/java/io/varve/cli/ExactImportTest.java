@@ -233,6 +233,11 @@ class ExactImportTest extends TableCommandTestBase {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
         VARCHAR[]   | ['a\\nb']
         VARCHAR[]   | ['a', None]
+        VARCHAR[]   | ['a@b.com', None]
+        VARCHAR[]   | [nan, 'Z\u00fcrich']
+        VARCHAR[]   | [""O'Brien"", None]
+        TIMESTAMP_NS[] | ['2262-04-11 23:47:16.854775807']
+        DATE[]      | [5881580-07-11]
         FLOAT[]     | [131072.01]
         DOUBLE[]    | [90071992547409.93]
         TIMESTAMP[] | ['2027-01-01 41:00:00']
@@ -356,10 +361,18 @@ class ExactImportTest extends TableCommandTestBase {
         assertThat(queryRows("SELECT ['-0.0'::DOUBLE]")).isEqualTo("[[[-0.0]]]");
     }
 
+    @ParameterizedTest
+    @CsvSource({"199.99, 199.99", "0.1, 0.1", "1234567.125, 1234567.1", "123456792, 123456792"})
+    void fractionalFloatEntersDecimalByShortestText(String value, String expected) {
+        importValue(value + "::DOUBLE::FLOAT", "DECIMAL(38,18)").assertExitCode(0);
+        assertThat(queryRows("SELECT x = " + expected + " FROM t")).isEqualTo("[[true]]");
+    }
+
     @Test
-    void keepsExactValueOfFloatThatDecimalHolds() {
-        importValue("1234567.125::DOUBLE::FLOAT", "DECIMAL(10,3)").assertExitCode(0);
-        assertThat(queryRows("FROM t")).isEqualTo("[[1234567.125]]");
+    void readsUnquotedNoneOfSqlTextAsString() throws IOException {
+        importText("t", "a.csv", "x\n\"[None, '', 'null', ' a', 'a ', 'a:b', 'a\\'b']\"", "--type=x=VARCHAR[]")
+                .assertExitCode(0);
+        assertThat(queryRows("SELECT x[1], len(x) FROM t")).isEqualTo("[['None',7]]");
     }
 
     private static byte[] readResource(String name) throws IOException {

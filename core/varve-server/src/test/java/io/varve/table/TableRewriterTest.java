@@ -195,7 +195,9 @@ class TableRewriterTest extends TransactionTestBase {
     @CsvSource({
         "TIME WITH TIME ZONE, 12:00:00.50+01:00, 12:00:00.5+01",
         "TIME WITH TIME ZONE, 12:00:00.0-00, 12:00:00+00",
-        "BIGNUM, -007, -7"
+        "BIGNUM, -007, -7",
+        "JSON, {\"id\":\"a b\"}, { \"id\": \"a b\" }",
+        "JSON, \"Z\u00fcrich/\\n\", \"Z\\u00fcrich\\/\\u000a\""
     })
     void upsertReplacesKeyInAnotherSpelling(String type, String firstText, String secondText) {
         TableSchema schema = TableSchema.of(new Column("id", new ColumnType(type)));

@@ -186,9 +186,8 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
                     .formatted(value, parsed);
         }
         if (target.getKind() == Kind.DECIMAL) {
-            // A float has as many decimals as it has bits after the point.
-            return "CASE WHEN TRY(%1$s::DOUBLE * pow(2, %4$s) %% 1 = 0) THEN TRY_CAST(printf('%%.%4$sf', %1$s) AS %2$s) ELSE %3$s END"
-                    .formatted(value, target, parsed, ((ArrowType.Decimal) target.getArrowType()).getScale());
+            return "CASE WHEN %1$s = trunc(%1$s) THEN TRY_CAST(TRY_CAST(%1$s AS HUGEINT) AS %2$s) ELSE %3$s END"
+                    .formatted(value, target, parsed);
         }
         return "CASE WHEN TRY_CAST(TRY_CAST(%1$s AS %2$s) AS %3$s) = %1$s THEN TRY_CAST(%1$s AS %2$s) END"
                 .formatted(value, target, type);
