@@ -27,3 +27,13 @@ Other random node ids then exposed an older fault in `PartitionTest`. A candidat
 ## Cost
 
 If most nodes are killed at once, the others take over after about 4 s instead of at once, in virtual time. A node of three that one peer refuses while the other is silent can still take the first one's shards.
+
+`bench disturbance` is worse than on 0.3.0. These runs had three nodes with two CPUs each and 500 commits a second, on a busy machine. No call failed in any.
+
+| Build | Crash: p99, ms | Slowest commit, ms | Recovery, s | Slow store: recovery, s |
+|---|---|---|---|---|
+| 0.3.0 | 111, 92 | 468, 438 | 0.5, 0.5 | 2, 2 |
+| With the fixes of this release, also those of the log | 317, 325, 331 | 693, 784, 685 | 18, 1, 0.5 | 4.5, 4.5, 4.5 |
+| The same, without the majority rule and the planner's new threshold | 140 | 648 | 17.5 | 2.5 |
+
+The last row is one run. It suggests that the slowest commit and the late recovery have another cause, and that these two changes may explain the rest.

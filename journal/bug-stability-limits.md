@@ -24,4 +24,4 @@ The crash scenario is marginal with the present model too. Of seeds 3 to 6, whic
 
 ## Cost
 
-A node near its capacity gives shards away sooner. Not measured on real processes.
+A node near its capacity gives shards away sooner. See the [benchmark](bug-isolated-node-takes-shards.md#cost).
