@@ -14,7 +14,7 @@ The `backup` object sufficed to accept a destination, and every unneeded key und
 
 A run refuses a destination with a `cluster` object or a root. It considers only keys of the exact forms that it writes, which no store under a deeper prefix has. Reading each trailer before a deletion was rejected: a damaged object would then stay for good, with its erased data. A node refuses a store that has both objects, because a scheduled command of 0.3.0 would still destroy it.
 
-The finder's script for the moved cluster takes an open port for a started node, and the refusal comes after the ports are bound. A copy that waits for the exit passes.
+The refusal first came after the node had bound its ports, which the finder's harness took for a start. It now precedes them.
 
 An independent review found that the new read stopped a node whose `file://` store had a backup in its subdirectory `backup`. The adapter now reads a directory as absent, as the others do.
 

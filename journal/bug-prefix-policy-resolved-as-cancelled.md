@@ -14,7 +14,7 @@ The change is one request for each shard. If none was confirmed, the error named
 
 The first shard's request goes alone, and the others follow its success. So its id is cancelled only if nothing was changed.
 
-That alone was worse, as an independent review showed: `resolve` then said "committed" for a `--retain forever` that only one shard had. Now the ledger marks a prefix change, a lookup of an applied one stays uncertain, and both errors say to repeat it (`PolicyTest.oneShardDoesNotReportAPrefixPolicyAsCommitted`).
+That alone was worse, as an independent review showed: `resolve` then said "committed" for a `--retain forever` that only one shard had. Now the ledger marks a prefix change, a lookup of an applied one stays uncertain, and both errors say to repeat it (`PolicyTest.oneShardDoesNotReportAPrefixPolicyAsCommitted`). Both finders' scripts now stop at that uncertain answer.
 
 ## Test
 

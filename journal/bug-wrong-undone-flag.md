@@ -23,7 +23,8 @@ old inference after it has expired.
 Recording truncations, as suggested, would still report the commit as undone when only its empty table is truncated.
 
 The first version let no truncation undo a commit that added no blocks at all. The independent checker of histories flagged that change from 0.3.0, which
-the bug did not require, so such commits keep the earlier answer.
+the bug did not require, so such commits keep the earlier answer. That checker still flags a commit that only removed blocks from the truncated table, and added its rows
+to another (5 of 147,292 calls). Those rows are present, so `undone` would advise doubling them. With its rule limited to the tables that got blocks, it finds no violation.
 
 ## Tests
 

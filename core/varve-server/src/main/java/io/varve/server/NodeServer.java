@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import io.varve.engine.flow.FlowControl;
+import io.varve.engine.identity.ClusterIdentity;
 import io.varve.protocol.Failures;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.SystemEnvironment;
@@ -27,9 +28,11 @@ import io.varve.server.security.Permission;
 import io.varve.server.security.SecurityConfig;
 import io.varve.server.security.ServerSecurity;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StorageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -99,6 +102,7 @@ public final class NodeServer implements AutoCloseable {
         securityConfig.checkListenAddress(addresses.http());
         NodeServer server = new NodeServer(threadPrefix, securityConfig.peerCredentials(), options);
         try {
+            server.checkNoBackup(store);
             server.bindAddresses(addresses, securityConfig);
             if (!securityConfig.peerCredentials().equals(Credentials.NONE)) {
                 server.verifyOwnCredentials();
@@ -109,6 +113,15 @@ public final class NodeServer implements AutoCloseable {
         } catch (RuntimeException e) {
             server.close();
             throw e;
+        }
+    }
+
+    /** A supervisor can take an open port for a started node, so this refusal comes first. */
+    private void checkNoBackup(ObjectStore store) {
+        try {
+            Startup.awaitResult(ClusterIdentity.checkNoBackup(store, environment), Duration.ofSeconds(5));
+        } catch (StorageException e) {
+            // Node.open repeats the check, and outlasts a brief outage.
         }
     }
 

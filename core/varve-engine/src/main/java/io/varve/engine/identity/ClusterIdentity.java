@@ -65,11 +65,8 @@ public record ClusterIdentity(ObjectFormat format, int shardCount, long creation
                 shardCountIfNew,
                 MAX_SHARD_COUNT);
         return read(store, environment)
-                .thenCompose(existing -> existing.map(identity -> requireAbsent(
-                                        new StoreClient(store, identity.format(), environment),
-                                        BACKUP_KEY,
-                                        "The store holds both a cluster and a backup; direct every 'varve backup create' to another URI, and delete the object 'backup'")
-                                .thenApply(ignored -> identity))
+                .thenCompose(existing -> existing.map(
+                                identity -> checkNoBackup(store, environment).thenApply(ignored -> identity))
                         .orElseGet(() -> isUsedByCluster(new StoreClient(store, new ObjectFormat(0), environment))
                                 .thenCompose(isUsed -> isUsed
                                         ? CompletableFuture.completedFuture(null)
@@ -81,15 +78,21 @@ public record ClusterIdentity(ObjectFormat format, int shardCount, long creation
     /** Fails if the store is a backup or the destination of a restore, which a new cluster would make unusable. */
     private static CompletableFuture<Boolean> isUsedByCluster(StoreClient client) {
         return CompletableFuture.allOf(
-                        requireAbsent(
-                                client,
-                                BACKUP_KEY,
-                                "The store holds a backup, not a cluster; use 'varve backup restore' to copy it to an empty store"),
+                        checkNoBackup(client.getStore(), client.getEnvironment()),
                         requireAbsent(
                                 client,
                                 RESTORE_KEY,
                                 "The store holds an unfinished restore; run 'varve backup restore' again to finish it"))
                 .thenCompose(ignored -> hasShardData(client));
+    }
+
+    /** A backup command would delete the objects of a cluster in its destination. */
+    public static CompletableFuture<Void> checkNoBackup(ObjectStore store, Environment environment) {
+        return requireAbsent(
+                new StoreClient(store, new ObjectFormat(0), environment),
+                BACKUP_KEY,
+                "The store holds a backup; use 'varve backup restore' to copy it to an empty store."
+                        + " If a cluster was moved into it, direct the backups to another URI and delete the object 'backup'");
     }
 
     private static CompletableFuture<Void> requireAbsent(StoreClient client, String key, String message) {
