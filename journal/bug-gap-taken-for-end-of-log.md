@@ -47,8 +47,8 @@ beyond a gap would report losses that never happened.
 change. It now looks the standby up, and keeps its limit.
 
 Ten swaps a second slowed an overloaded node: `OverloadTest.drainsBacklogAtNearlyFullCapacity` failed for 9 of 12 seeds, and for none without them. A writer with segments in flight now swaps once a second
-while it is short of CPU time or its writes are slow, which widens the window to that second. All 12 seeds pass. On the saturated link, the mean throughput of 24 seeds is still 6% below that without the swaps, and 8 of them
-miss the test's limit instead of 1. Leaving the swaps out of the latency statistics restored that mean, but did not help the backlog, and two placement tests then failed, so it was undone.
+while it is short of CPU time, which widens the window to that second. Doing the same for slow writes failed one of the 24 seeds of the saturated link, and was undone. So was leaving the swaps out of
+the latency statistics, which did not help the backlog. On that link, the swaps lowered the mean throughput of 24 seeds by about 8%, measured before the client's window was fixed.
 
 ## Cost
 

@@ -11,10 +11,10 @@ final class RecordPublisher {
     /** Bounds the swaps of a busy stream, whose segments declare their predecessors durable meanwhile. */
     private static final long MIN_SWAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Applies while segments are in flight, and CPU time is short or their writes are slow. */
+    /** Applies while segments are in flight and CPU time is short. */
     private static final long OVERLOADED_SWAP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long OVERLOAD_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final StoreClient store;
     private final StreamWriter writer;
@@ -48,8 +48,8 @@ final class RecordPublisher {
         }
         isPublishing = true;
         long nowNanos = store.getEnvironment().nanoTime();
-        if (nowNanos - lastSwapNanos < OVERLOADED_SWAP_INTERVAL_NANOS && isOverloaded(nowNanos)) {
-            resumeAt(nowNanos + SLOW_WRITE_NANOS);
+        if (nowNanos - lastSwapNanos < OVERLOADED_SWAP_INTERVAL_NANOS && isOverloaded()) {
+            resumeAt(nowNanos + OVERLOAD_CHECK_INTERVAL_NANOS);
             return;
         }
         lastSwapNanos = nowNanos;
@@ -64,10 +64,9 @@ final class RecordPublisher {
         });
     }
 
-    private boolean isOverloaded(long nowNanos) {
-        return writer.getOldestWriteNanos().stream()
-                .anyMatch(startNanos -> nowNanos - startNanos > SLOW_WRITE_NANOS
-                        || store.getEnvironment().getThreadPressure().getLevel() > 0);
+    private boolean isOverloaded() {
+        return writer.getOldestWriteNanos().isPresent()
+                && store.getEnvironment().getThreadPressure().getLevel() > 0;
     }
 
     private void resumeAt(long timeNanos) {
