@@ -180,3 +180,12 @@ def test_float_enters_decimal_by_shortest_text(database: varve.Database) -> None
     database.get_table("events").append({"decimal": [123456789012.34], "double": decimals})
     first_row, second_row = database.get_snapshot().read_table("events").to_arrow().to_pylist()
     assert first_row == second_row
+
+
+@pytest.mark.parametrize(
+    "keys", [[0.0, -0.0], [math.nan, -math.nan], [pa.MonthDayNano([1, 0, 0]), pa.MonthDayNano([0, 30, 0])]]
+)
+def test_refuses_map_keys_that_sql_finds_equal(database: varve.Database, keys: list[object]) -> None:
+    with pytest.raises(varve.InvalidRequestError, match="'x' has a map with keys that SQL finds equal"):
+        database.get_table("events").append({"x": pa.MapArray.from_arrays([0, 2], keys, [1, 2])})
+    database.get_table("events").append({"x": pa.MapArray.from_arrays([0, 1, 2], keys, [1, 2])})

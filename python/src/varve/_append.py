@@ -5,6 +5,7 @@ import contextlib
 import functools
 import json
 import sys
+import time
 from collections import OrderedDict
 
 import pyarrow as pa
@@ -15,6 +16,7 @@ from varve._arrow import (
     compute_max_row_count,
     describe_schema,
     read_column_widths,
+    read_decimal_types,
     serialize_chunks,
     split_chunk,
 )
@@ -24,7 +26,7 @@ from varve._scan import check_typed_table
 from varve.errors import IdentityReusedError, NotFoundError, VersionExpiredError
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
-from varve.v1.commit_pb2 import Commit, TableChange, TransactionHandle
+from varve.v1.commit_pb2 import Commit, CommitReceipt, TableChange, TransactionHandle
 from varve.v1.read_pb2 import GetSnapshot, ListBlocks, ListHistory
 from varve.v1.rows_pb2 import EncodedRows, EncodeRows
 from varve.v1.service_pb2 import Request, Response
@@ -69,6 +71,7 @@ class Append:
         self._cache = cache
         self._commit = commit
         self._table = commit.changes[0].table
+        self._start_time_ms = time.time_ns() // 1_000_000
         self._metadata_version = 0
         self._table_generation = b""
         self._request = Request()
@@ -97,7 +100,7 @@ class Append:
         if len(self._chunks) == 1:
             metadata = await self._get_known_metadata()
             if self._row_count <= compute_max_row_count(self._columns, metadata):
-                return await self._job.finish_run(self._request, await self._send_inline_commit(metadata))
+                return await self._finish_run(await self._send_inline_commit(metadata))
         begin = Request(begin_transaction=BeginTransaction(lease_ms=_LEASE_MS))
         opened = (await self._job.run_step(self._send_transaction_call(begin))).transaction
         handle = TransactionHandle(id=opened.id, owner=opened.owner)
@@ -108,7 +111,7 @@ class Append:
         )
         result = None
         try:
-            result = await self._job.finish_run(self._request, await self._send_staged_commit(handle))
+            result = await self._finish_run(await self._send_staged_commit(handle))
             return result
         finally:
             if result is None or result.replayed:
@@ -118,13 +121,29 @@ class Append:
                     with contextlib.suppress(asyncio.CancelledError):
                         await asyncio.wait([sent_abort])
 
+    async def _finish_run(self, response: Response) -> CommitResult:
+        return await self._job.finish_run(self._request, response, self._has_same_rows)
+
+    async def _has_same_rows(self, receipt: CommitReceipt) -> bool:
+        """The leader compares stored bytes, which are another number after a decimal's scale has changed."""
+        fingerprint = self._request.job.summary.result
+        if not fingerprint or not receipt.job.result or receipt.job.result == fingerprint:
+            return True
+        commit = self._request.commit if self._request.HasField("commit") else self._request.commit_rows.commit
+        types = read_decimal_types(commit.changes[0].expected_metadata, self._columns)
+        try:
+            return not types or types == read_decimal_types((await self._read_table(receipt.version))[0], self._columns)
+        except VersionExpiredError:
+            return False
+
     async def _get_known_metadata(self) -> bytes:
         """Returns the cached metadata, unless its schema lacks one of the columns."""
         metadata = self._cache.get_metadata(self._job.database, self._table)
+        return await self._refresh_metadata() if not metadata or self._lacks_column(metadata) else metadata
+
+    def _lacks_column(self, metadata: bytes) -> bool:
         widths = read_column_widths(metadata)
-        if not metadata or (widths and any(name.lower() not in widths for name in self._columns)):
-            return await self._refresh_metadata()
-        return metadata
+        return bool(widths) and any(name.lower() not in widths for name in self._columns)
 
     async def _send_inline_commit(self, metadata: bytes) -> Response:
         operation = self._request.commit_rows
@@ -143,8 +162,14 @@ class Append:
             metadata = await self._refresh_metadata()
             if metadata == change.expected_metadata:
                 return response
-            # Cached metadata may be older than a rename that the caller knows of.
-            renamed = apply_renames(operation.rows, change.expected_metadata, metadata) if previous_version else None
+            previous_metadata = change.expected_metadata
+            # Cached metadata may be older than a rename that the caller knows of. Clocks may differ, so the
+            # start time decides only for names that would otherwise be refused.
+            if not previous_version and self._lacks_column(metadata):
+                previous_version, previous_metadata, previous_generation = await self._job.run_step(
+                    self._read_table_at_start()
+                )
+            renamed = apply_renames(operation.rows, previous_metadata, metadata) if previous_version else None
             if (
                 renamed
                 and renamed != operation.rows
@@ -229,20 +254,34 @@ class Append:
     async def _fetch_metadata(self) -> bytes:
         """Returns empty bytes if the table is absent."""
         version = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot.version
-        self._metadata_version, self._table_generation = version, b""
+        try:
+            metadata, self._table_generation = await self._read_table(version)
+        except VersionExpiredError:
+            return await self._fetch_metadata()
+        self._metadata_version = version
+        return metadata
+
+    async def _read_table_at_start(self) -> tuple[int, bytes, bytes]:
+        """Returns the version, metadata and generation at the start of the call. The version is 0 if it is gone."""
+        try:
+            snapshot = GetSnapshot(as_of_time_ms=self._start_time_ms)
+            version = (await self._send_read(Request(get_snapshot=snapshot))).snapshot.version
+            return version, *await self._read_table(version)
+        except (NotFoundError, VersionExpiredError):
+            return 0, b"", b""
+
+    async def _read_table(self, version: int) -> tuple[bytes, bytes]:
+        """Returns the metadata and the generation in `version`, which are empty if the table is absent."""
         try:
             listing = await self._send_read(
                 Request(list_blocks=ListBlocks(version=version, table=self._table, limit=1))
             )
         except NotFoundError as error:
             if error.code == "TABLE_NOT_FOUND":
-                return b""
+                return b"", b""
             raise
-        except VersionExpiredError:
-            return await self._fetch_metadata()
         check_typed_table(self._table, listing.block_page.table.metadata)
-        self._table_generation = listing.block_page.table_generation
-        return listing.block_page.table.metadata
+        return listing.block_page.table.metadata, listing.block_page.table_generation
 
     async def _send_read(self, request: Request) -> Response:
         request.database = self._job.database

@@ -61,6 +61,12 @@ def read_column_widths(metadata: bytes) -> dict[str, int]:
     return {field.name.lower(): estimate_null_bytes(field.type) for field in _read_fields(metadata)}
 
 
+def read_decimal_types(metadata: bytes, columns: tuple[str, ...]) -> list[pa.DataType]:
+    """Returns the types of those `columns` that hold decimals, at any depth."""
+    types = {field.name.lower(): field.type for field in _read_fields(metadata) if "decimal" in str(field.type)}
+    return [types[name.lower()] for name in columns if name.lower() in types]
+
+
 def apply_renames(chunk: bytes, old_metadata: bytes, new_metadata: bytes) -> bytes:
     """Returns `chunk` with the names that the columns of `old_metadata` have in `new_metadata`."""
     names = {_get_stored_name(field): field.name for field in _read_fields(new_metadata)}
@@ -85,7 +91,7 @@ def _read_fields(metadata: bytes) -> list[pa.Field]:
 def compute_max_row_count(columns: tuple[str, ...], metadata: bytes) -> int:
     """Returns the limit of a chunk for the table with `metadata`, in whose types nulls and small numbers grow."""
     widths = read_column_widths(metadata)
-    return max(1, _MAX_CONVERTED_BYTES // sum(widths.get(name.lower(), 4) for name in columns))
+    return max(1, _MAX_CONVERTED_BYTES // max(1, sum(widths.get(name.lower(), 4) for name in columns)))
 
 
 def split_chunk(chunk: bytes, max_row_count: int) -> Iterator[bytes]:

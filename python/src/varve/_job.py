@@ -7,7 +7,7 @@ import random
 import threading
 import time
 import weakref
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -23,7 +23,7 @@ from varve.errors import (
 )
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
-from varve.v1.commit_pb2 import GetLogPosition
+from varve.v1.commit_pb2 import CommitReceipt, GetLogPosition
 from varve.v1.failure_pb2 import Failure
 from varve.v1.service_pb2 import OutcomeReport, Request, Resolve, Response, RunStart
 
@@ -199,7 +199,12 @@ class Job:
             self._has_unrecorded_attempt |= is_unrecorded_conflict(response.failure)
         return response
 
-    async def finish_run(self, request: Request, response: Response) -> CommitResult:
+    async def finish_run(
+        self,
+        request: Request,
+        response: Response,
+        has_same_content: Callable[[CommitReceipt], Awaitable[bool]] | None = None,
+    ) -> CommitResult:
         """Returns the result in the last attempt's `response`, or raises the error that holds for the whole job."""
         if response.HasField("failure"):
             error = await self._classify_failure(response)
@@ -212,6 +217,14 @@ class Job:
                 raise await self._classify_failure(response)
             if response.HasField("failure"):
                 raise self._create_uncertain_error(response.failure)
+        if has_same_content and not await self.run_step(has_same_content(response.receipt)):
+            code = failures.REQUEST_ID_REUSED if self._key is None else failures.ALREADY_COMMITTED
+            message = f"The key or request id committed version {response.receipt.version} with other rows or types"
+            raise _create_reuse_error(
+                Failure(
+                    code=code, outcome_class=failures.IDENTITY_REUSED, message=message, existing_commit=response.receipt
+                )
+            )
         return CommitResult.from_receipt(response.receipt, response.replayed, response.undone)
 
     async def confirm_replay(self, request: Request, error: IdentityReusedError) -> CommitResult:

@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
@@ -10,14 +11,19 @@ import io.varve.table.ColumnType.Kind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that an array is well-formed and holds only values of its type. Native code reads it afterwards. */
@@ -174,7 +180,7 @@ final class ArrayValidator {
             }
             case TIMESTAMP -> createTimestampPredicate(values, ArrowTypes.getUnitNanos(type.getArrowType()));
             case INTERVAL -> index -> values.getLong(16 * index + 8) % 1000 == 0;
-            case MAP -> index -> hasDistinctKeys(array, index);
+            case MAP -> index -> hasDistinctKeys(array, index, ArrayValidator::readBytes);
             case UNION -> index -> hasOnlyTaggedMember(array.children(), index);
             default -> null;
         };
@@ -217,14 +223,72 @@ final class ArrayValidator {
                                 member == selected || children.get(member).isNull(index));
     }
 
-    private static boolean hasDistinctKeys(ArrowArray map, int index) {
+    /**
+     * Throws {@link TableException} for a map within {@code rows} whose keys differ only in their bytes. Only new rows get
+     * this check, so that stored ones can still be read and rewritten.
+     */
+    static void checkNewMapKeys(VectorSchemaRoot rows) {
+        rows.getFieldVectors().forEach(vector -> checkNewMapKeys(vector, vector.getName()));
+    }
+
+    static void checkNewMapKeys(FieldVector vector, String columnName) {
+        if (hasAmbiguousKeyType(vector.getField(), false)
+                && hasEqualMapKeys(ArrowArray.ofVector(vector), 0, vector.getValueCount())) {
+            throw new TableException(
+                    "Column '%s' has a map with keys that SQL finds equal, such as 0.0 and -0.0, or with a null key"
+                            .formatted(columnName));
+        }
+    }
+
+    private static boolean hasAmbiguousKeyType(Field field, boolean isInKey) {
+        ArrowType type = field.getType();
+        return (isInKey && (type instanceof ArrowType.FloatingPoint || type instanceof ArrowType.Interval))
+                || (type instanceof ArrowType.Map
+                        && !isInKey
+                        && hasAmbiguousKeyType(
+                                field.getChildren().get(0).getChildren().get(0), true))
+                || field.getChildren().stream().anyMatch(child -> hasAmbiguousKeyType(child, isInKey));
+    }
+
+    private static boolean hasEqualMapKeys(ArrowArray array, int start, int end) {
+        WorkMeter.recordWork(end - start);
+        return !array.children().isEmpty()
+                && IntStream.range(start, end)
+                        .filter(index -> !array.isNull(index))
+                        .anyMatch(index -> (array.getType() instanceof ArrowType.Map
+                                        && !hasDistinctKeys(array, index, ArrayValidator::readSqlValue))
+                                || array.children().stream()
+                                        .anyMatch(child -> hasEqualMapKeys(
+                                                child, array.getOffset(index), array.getOffset(index + 1))));
+    }
+
+    /** Returns equal objects for the scalars that SQL finds equal: both zeros, all NaNs, and a month and 30 days. */
+    private static Object readSqlValue(ArrowArray array, int index) {
+        ByteBuffer values = array.getValues();
+        if (array.getType() instanceof ArrowType.FloatingPoint) {
+            return ByteBuffer.wrap(
+                    requireNonNull(SortKeys.createKeyEncoder(array)).apply(index));
+        }
+        return array.getType() instanceof ArrowType.Interval
+                ? Duration.ofDays(30L * values.getInt(16 * index) + values.getInt(16 * index + 4))
+                        .plusNanos(values.getLong(16 * index + 8))
+                : readBytes(array, index);
+    }
+
+    private static Object readBytes(ArrowArray array, int index) {
+        return ByteBuffer.wrap(array.getBytes(index));
+    }
+
+    private static boolean hasDistinctKeys(
+            ArrowArray map, int index, BiFunction<ArrowArray, Integer, Object> scalarReader) {
         ArrowArray entries = map.children().get(0);
         ArrowArray keys = entries.children().get(0);
         WorkMeter.reserveTemporaryBytes(estimateKeyBytes(keys, map.getOffset(index), map.getOffset(index + 1)));
         Set<Object> distinctKeys = new HashSet<>();
         return IntStream.range(map.getOffset(index), map.getOffset(index + 1))
-                .allMatch(entry ->
-                        !entries.isNull(entry) && !keys.isNull(entry) && distinctKeys.add(readKey(keys, entry)));
+                .allMatch(entry -> !entries.isNull(entry)
+                        && !keys.isNull(entry)
+                        && distinctKeys.add(readKey(keys, entry, scalarReader)));
     }
 
     private static long estimateKeyBytes(ArrowArray array, int start, int end) {
@@ -239,17 +303,17 @@ final class ArrayValidator {
         return byteCount;
     }
 
-    private static Object readKey(ArrowArray array, int index) {
+    private static Object readKey(ArrowArray array, int index, BiFunction<ArrowArray, Integer, Object> scalarReader) {
         WorkMeter.recordWork(0);
         if (array.isNull(index)) {
             return Kind.NULL;
         }
         if (array.children().isEmpty()) {
-            return ByteBuffer.wrap(array.getBytes(index));
+            return scalarReader.apply(array, index);
         }
         return array.children().stream()
                 .flatMap(child -> IntStream.range(array.getOffset(index), array.getOffset(index + 1))
-                        .mapToObj(childIndex -> readKey(child, childIndex)))
+                        .mapToObj(childIndex -> readKey(child, childIndex, scalarReader)))
                 .toList();
     }
 }

@@ -93,6 +93,7 @@ final class BatchAppender {
                 return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
             }
         }
+        ArrayValidator.checkNewMapKeys(rows);
         Run run;
         try (BufferAllocator allocator = new RootAllocator()) {
             run = new Run(

@@ -261,11 +261,10 @@ public final class RowCodec {
             if (!hasOnlyNulls(array)) {
                 array.loadVector(source);
             }
-            ArrowRows.convertVector(
-                    source,
-                    ArrowRows.NO_DICTIONARIES,
-                    target,
-                    new Column(array.field().getName(), type));
+            Column column = new Column(array.field().getName(), type);
+            ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, column);
+            target.setValueCount(array.length());
+            ArrayValidator.checkNewMapKeys(target, column.name());
         }
     }
 

@@ -78,6 +78,7 @@ public final class TableWriter {
     private void copyRows(VectorSchemaRoot rows, boolean isImmutable) {
         rowCount += transaction.runStep(() -> {
             writer.writeRows(rows, isImmutable);
+            ArrayValidator.checkNewMapKeys(rows);
             return rows.getRowCount();
         });
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import stores each value exactly, or names its column and commits nothing. */
 class ExactImportTest extends TableCommandTestBase {
@@ -373,6 +374,40 @@ class ExactImportTest extends TableCommandTestBase {
         importText("t", "a.csv", "x\n\"[None, '', 'null', ' a', 'a ', 'a:b', 'a\\'b']\"", "--type=x=VARCHAR[]")
                 .assertExitCode(0);
         assertThat(queryRows("SELECT x[1], len(x) FROM t")).isEqualTo("[['None',7]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        MAP(FLOAT, BIGINT)[]  | [{0.0=1, -0.0=2}]
+        MAP(INTERVAL, BIGINT) | {1 month=1, 30 days=2}
+        """)
+    void refusesMapKeysThatSqlFindsEqual(String type, String text) throws IOException {
+        assertRefused(importText("t", "a.csv", "x\n\"" + text + "\"", "--type=x=" + type), "'x' has a map with keys");
+    }
+
+    @Test
+    @ExpectedToFail("[None] is also the SQL text of a list with the string 'None'")
+    void refusesPythonListOfOnlyNone() throws IOException {
+        assertRefused(importText("t", "a.csv", "x\n[None]", "--type=x=VARCHAR[]"), "column 'x'");
+    }
+
+    @Test
+    @ExpectedToFail("DuckDB prints twice the value")
+    void castOfPowerOfTwoToTextKeepsItsValue() {
+        assertThat(queryRows("SELECT pow(2, 81)::VARCHAR::DOUBLE = pow(2, 81)")).isEqualTo("[[true]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "%H:%M %p, 01:30 PM, 13:30:00",
+        "%H:%M %p, 12:30 AM, 00:30:00",
+        "%H:%M %Z, 13:30 GMT+1, 12:30:00+00",
+        "%H:%M %Z, 13:30 GMT-10, 23:30:00+00"
+    })
+    void readsUnambiguousTimeOfDay(String format, String text, String expected) throws IOException {
+        importText("t", "a.csv", "x\n09.01.2027 " + text, "--date-format=%d.%m.%Y " + format)
+                .assertExitCode(0);
+        assertThat(queryRows("SELECT x = '2027-01-09 " + expected + "' FROM t")).isEqualTo("[[true]]");
     }
 
     private static byte[] readResource(String name) throws IOException {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BaseVariableWidthVector;
@@ -74,6 +75,7 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
     private final String topic;
     private Map<String, Long> storedOffsets = new HashMap<>();
     private long topicIdHash;
+    private boolean hasCheckedStoredTopicId;
 
     private KafkaToTable(Database database, Consumer<byte[], byte[]> consumer, Admin admin, String topic) {
         this.database = database;
@@ -133,6 +135,7 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
                 Map<String, Long> offsets = readStoredOffsets();
                 if (consumer.assignment().stream()
                         .map(KafkaToTable::getOffsetName)
+                        .flatMap(name -> Stream.of(name, EPOCH_PREFIX + name, TOPIC_ID_PREFIX + topic))
                         .anyMatch(name -> !Objects.equals(offsets.get(name), storedOffsets.get(name)))) {
                     seekToStoredOffsets();
                 }
@@ -210,16 +213,28 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
     private void seekToStoredOffsets() {
         storedOffsets = readStoredOffsets();
         while (!storedOffsets.containsKey(TOPIC_ID_PREFIX + topic)) {
+            checkNoUnidentifiedOffsets();
             storeStartOffsets();
             storedOffsets = readStoredOffsets();
         }
         checkTopicId(getStoredOffset(TOPIC_ID_PREFIX + topic));
+        hasCheckedStoredTopicId = true;
         for (TopicPartition partition : consumer.assignment()) {
             String name = getOffsetName(partition);
             // With the epoch, the next poll fails if an unclean leader election has truncated the stored records.
             Optional<Integer> epoch =
                     Optional.ofNullable(storedOffsets.get(EPOCH_PREFIX + name)).map(value -> (int) (value - 1));
             consumer.seek(partition, new OffsetAndMetadata(getStoredOffset(name), epoch, ""));
+        }
+    }
+
+    /** Offsets without a topic id can be the rest of an unfinished reset, and would skip records of the new topic. */
+    private void checkNoUnidentifiedOffsets() {
+        if (!hasCheckedStoredTopicId
+                && storedOffsets.keySet().stream().anyMatch(name -> !name.startsWith(TOPIC_ID_PREFIX))) {
+            throw new IllegalStateException(
+                    "The stored offsets have no topic id, and may belong to another topic named '%1$s'. To copy this one from its start, set the offsets %1$s/* and %2$s%1$s/* to 0. To continue from them, set %3$s%1$s to %4$s"
+                            .formatted(topic, EPOCH_PREFIX, TOPIC_ID_PREFIX, topicIdHash));
         }
     }
 

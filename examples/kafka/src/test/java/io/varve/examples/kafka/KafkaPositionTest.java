@@ -179,6 +179,48 @@ class KafkaPositionTest {
         assertThat(countRows()).isEqualTo(10);
     }
 
+    @Test
+    void refusesRecreatedTopicUntilAllOffsetsAreReset() {
+        database.newCommit()
+                .advanceOffset(topic + "/0", 0, 10)
+                .advanceOffset("topic-id:" + topic, 0, 2)
+                .commit();
+        writeTransaction(25, true);
+        resetOffset("topic-id:" + topic);
+        try (JavaProcess consumer = startConsumer()) {
+            assertThat(consumer.waitForExit(TIMEOUT)).isOne();
+            assertThat(consumer.readLogTail()).contains("may belong to another topic");
+        }
+
+        resetOffset(topic + "/0");
+        try (JavaProcess consumer = startConsumer()) {
+            waitForOffset(consumer, 26);
+        }
+        assertThat(countRows()).isEqualTo(25);
+    }
+
+    @Test
+    void runningConsumerStoresResetEpochAndTopicIdAgain() {
+        writeTransaction(1, true);
+        try (JavaProcess consumer = startConsumer()) {
+            waitForOffset(consumer, 2);
+            for (String name : List.of("leader-epoch:" + topic + "/0", "topic-id:" + topic)) {
+                resetOffset(name);
+                Polling.waitUntil(name, TIMEOUT, () -> {
+                    consumer.checkAlive();
+                    writeTransaction(1, true);
+                    return database.getSnapshot().getOffset(name) > 0;
+                });
+            }
+        }
+    }
+
+    private static void resetOffset(String name) {
+        database.newCommit()
+                .resetOffset(name, database.getSnapshot().getOffset(name), 0)
+                .commit();
+    }
+
     private void writeTransaction(int recordCount, boolean isCommitted) {
         try (Producer<String, String> producer = new KafkaProducer<>(
                 Map.of("bootstrap.servers", broker.address(), "transactional.id", topic),

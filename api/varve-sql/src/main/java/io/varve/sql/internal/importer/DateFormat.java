@@ -83,7 +83,8 @@ final class DateFormat {
                         .formatted(name, zone.getKey(), zone.getValue() > 0 ? "-" : "+", Math.abs(zone.getValue())))
                 .collect(Collectors.joining(
                         "",
-                        "CASE ",
+                        "CASE WHEN regexp_full_match(%1$s, 'GMT([-+](\\d|1[0-2])|[+]1[34])') THEN 'Etc/' || translate(%1$s, '+-', '-+') "
+                                .formatted(name),
                         "WHEN contains(%1$s, '/') AND try_strptime(%1$s, '%%Z') IS NOT NULL THEN %1$s END"
                                 .formatted(name)));
     }
@@ -99,6 +100,9 @@ final class DateFormat {
             String printed = "strftime(%s, %s)".formatted(parsed, SqlText.quoteString(token));
             if (token.matches("%[aAbBhp]")) {
                 checks.add("lower(%s) = lower(%s)".formatted(formatField(text, index), printed));
+            } else if (token.matches("%-?H") && tokens.contains("%p")) {
+                checks.add("ltrim(%1$s, '0') IN (ltrim(%2$s, '0'), strftime(%3$s, '%%-I'))"
+                        .formatted(formatField(text, index), printed, parsed));
             } else if (token.matches("%-?[YyGmdjUVWuwHIMS]")) {
                 checks.add("ltrim(%s, '0') = ltrim(%s, '0')".formatted(formatField(text, index), printed));
             }
