@@ -12,3 +12,6 @@ abbreviations, and local times that a zone skips or repeats. The format applies 
 **Test.** `ExactImportTest.readsOnlyTheTimeThatTextNames` and `appliesDateFormatToAllTextAndOnlyToText`.
 
 **Cost.** Such text is refused. Speed was not measured.
+
+**Review.** An independent review saw that the fix refused `01:30 PM` for `%H:%M %p` and `GMT+1` for `%Z`, which 0.3.0 read correctly. Both are
+read again, as `ExactImportTest.readsUnambiguousTimeOfDay` shows.

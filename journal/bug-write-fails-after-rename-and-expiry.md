@@ -7,9 +7,11 @@
 **Fix.** A block listing returns `table_generation`, made of the table's first block id and the database's last restore or creation. Java and Python
 compare it if the history has expired. A small Python append follows a rename of the schema that it read itself.
 
-**Notes.** Still open: a small append that uses a remembered schema cannot tell whether the rename preceded its call, and fails without effect.
-Following every rename would let writers keep using old names.
+**Notes.** A small append that uses a remembered schema cannot tell whether the rename preceded its call, and following every rename would let
+writers keep using old names. An independent review showed that this is Python's usual case. If the table lacks one of its names, Python now reads the
+schema as of the call's start time. Still open: Java's small append fails without effect. After a swap of names, both readings are valid, and the append
+follows the names; deciding that by the clock was rejected, because a late clock would then misplace the values of an append that began after the swap.
 
-**Test.** `RunningWriteTest`, and `test_running_append_follows_rename_after_expiry`.
+**Test.** `RunningWriteTest`, `test_schema_changes.py` and `test_running_append_follows_rename_after_expiry`.
 
 **Cost.** One new protocol field. Against a node of 0.3.0 the write fails as before.
