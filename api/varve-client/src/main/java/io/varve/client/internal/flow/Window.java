@@ -34,7 +34,7 @@ public final class Window {
     private static final int BACKLOG_PERMIT_INTERVAL = 8;
 
     /** One of this many backlog permits goes to its newest call, which may have missed its turn only narrowly. */
-    private static final int NEWEST_PERMIT_INTERVAL = 4;
+    private static final int NEWEST_PERMIT_INTERVAL = 8;
 
     /** One call's right to have an attempt in flight, or its position in the queue for that. */
     public final class Permit extends FairQueue.Entry {
