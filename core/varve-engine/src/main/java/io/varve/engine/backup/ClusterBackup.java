@@ -135,10 +135,9 @@ final class ClusterBackup {
         Index index = new ShardImage(transfer.destination(), transfer.cache(), image.shard, image.snapshot).index;
         ShardSnapshot.Builder snapshot = image.snapshot.toBuilder();
         return copier.copyIndexFiles()
-                .thenCompose(ignored -> index.read(OpenTransactions::forgetAll))
-                .thenCompose(batch -> {
-                    index.applyBatch(batch);
-                    snapshot.setRecords(snapshot.getRecords().concat(batch.toRecords()));
+                .thenCompose(ignored -> OpenTransactions.forgetAll(index, image.store.getEventLoop()))
+                .thenCompose(records -> {
+                    snapshot.setRecords(snapshot.getRecords().concat(records));
                     return copier.copyRegisteredObjects(index, snapshot.getOpenPackName());
                 })
                 .thenCompose(ignored -> index.read(view -> new CopiedState(

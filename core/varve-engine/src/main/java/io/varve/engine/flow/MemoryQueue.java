@@ -20,6 +20,8 @@ public final class MemoryQueue {
     /** A release in another stage notifies no waiter. */
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final int RESERVE_DIVISOR = 16;
+
     private record Waiter(Account account, long byteCount, EventLoop eventLoop, CompletableFuture<Void> granted) {}
 
     private final MemoryPool pool;
@@ -30,6 +32,9 @@ public final class MemoryQueue {
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private @Nullable Account overdrawnAccount;
     private boolean isPollScheduled;
+
+    /** What the accounts hold that are small enough for the reserve. */
+    private long reserveUsedBytes;
 
     MemoryQueue(MemoryPool pool, Stage stage) {
         this.pool = pool;
@@ -58,6 +63,7 @@ public final class MemoryQueue {
         long freeBytes = pool.getFreeBytes(stage);
         boolean isGranted = account.equals(overdrawnAccount)
                 || (!hasEarlierWaiter && byteCount <= freeBytes)
+                || fitsReserve(account, byteCount)
                 || (account.heldBytes + byteCount <= MemoryPool.SMALL_OWNER_BYTES
                         && byteCount <= freeBytes + (overdrawnAccount == null ? 0 : overdrawnAccount.heldBytes));
         if (!isGranted && !hasEarlierWaiter && overdrawnAccount == null && (freeBytes >= 0 || isDeadlocked(account))) {
@@ -65,10 +71,20 @@ public final class MemoryQueue {
             isGranted = true;
         }
         if (isGranted) {
-            account.heldBytes += byteCount;
-            pool.addBytes(stage, byteCount);
+            account.recordBytes(byteCount);
         }
         return isGranted;
+    }
+
+    /** Large commits can hold the whole stage for a minute, so ordinary index reads have a reserve beyond its limit. */
+    private boolean fitsReserve(Account account, long byteCount) {
+        return stage == Stage.INDEX_READS
+                && mayUseReserve(account.heldBytes + byteCount)
+                && reserveUsedBytes + byteCount <= pool.getCapacityBytes() / RESERVE_DIVISOR;
+    }
+
+    private boolean mayUseReserve(long heldBytes) {
+        return heldBytes <= pool.getCapacityBytes() / RESERVE_DIVISOR / 2;
     }
 
     /** Returns whether the stage exceeds its limit only by what {@code account} and the waiters hold. */
@@ -156,12 +172,18 @@ public final class MemoryQueue {
                 return;
             }
             synchronized (MemoryQueue.this) {
-                heldBytes += byteCount;
-                pool.addBytes(stage, byteCount);
+                recordBytes(byteCount);
             }
             if (byteCount < 0) {
                 grantWaiters();
             }
+        }
+
+        private void recordBytes(long byteCount) {
+            reserveUsedBytes -= mayUseReserve(heldBytes) ? heldBytes : 0;
+            heldBytes += byteCount;
+            reserveUsedBytes += mayUseReserve(heldBytes) ? heldBytes : 0;
+            pool.addBytes(stage, byteCount);
         }
 
         /** Returns whether other work waits for this account's overdraft to end. */

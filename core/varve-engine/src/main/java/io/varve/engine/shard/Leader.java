@@ -11,6 +11,7 @@ import io.varve.engine.state.FailureException;
 import io.varve.engine.state.IncompleteCommitException;
 import io.varve.engine.state.Query;
 import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.transaction.OpenTransactionLimit;
 import io.varve.engine.transaction.RenewalAttempts;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
@@ -43,6 +44,7 @@ final class Leader {
     private final UploadGenerations uploadGenerations;
     private final CommitStepper commitStepper;
     private final LogShare logShare;
+    private final OpenTransactionLimit transactionLimit = new OpenTransactionLimit();
     private final LinkBudget linkBudget;
     private final ReadCounter readCounter;
     private final RenewalAttempts renewalAttempts = new RenewalAttempts();
@@ -237,6 +239,12 @@ final class Leader {
 
     private CompletableFuture<Response> decideMutation(IndexView view, LeaderWork work) {
         Request request = work.request;
+        if (request.hasBeginTransaction()
+                && !transactionLimit.tryAddTransaction(
+                        view, request.getDatabase(), epoch.getEnvironment().nanoTime())) {
+            return CompletableFuture.completedFuture(Failures.newOverloadResponse("Database '" + request.getDatabase()
+                    + "' has reached the limit of " + OpenTransactionLimit.MAX_OPEN_COUNT + " open transactions"));
+        }
         Decision decision = epoch.newDecision(view, Requests.findClientTimeMillis(request));
         Response response;
         try {

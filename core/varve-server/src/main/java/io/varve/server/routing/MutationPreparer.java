@@ -1,7 +1,9 @@
 package io.varve.server.routing;
 
 import io.varve.engine.flow.FlowControl;
+import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.QueuedWork;
+import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.flow.ShedException;
 import io.varve.engine.flow.TenantTask;
 import io.varve.protocol.Requests;
@@ -58,8 +60,10 @@ final class MutationPreparer {
             return continueRequest(earlier, request, deadlineNanos, nextStage);
         }
         Response shedResponse = Admission.findShedResponse(flowControl, route, request, QueuedWork.Lane.MUTATION);
+        MemoryPool.Reservation encodedBlocks =
+                flowControl.memoryPool().newReservation(MemoryPool.Stage.REQUESTS, request.getDatabase());
         CompletableFuture<Request> prepared = shedResponse == null
-                ? runStages(own.task(), request)
+                ? runStages(own.task(), request, encodedBlocks)
                 : CompletableFuture.failedFuture(new ShedException(shedResponse));
         prepared.whenComplete((result, error) -> {
             if (error == null) {
@@ -69,17 +73,28 @@ final class MutationPreparer {
             }
         });
         return continueRequest(own, request, deadlineNanos, nextStage).whenComplete((response, error) -> {
+            encodedBlocks.release();
             if (earlier == null) {
                 preparations.remove(identity);
             }
         });
     }
 
-    private static CompletableFuture<Request> runStages(TenantTask task, Request request) {
+    private static CompletableFuture<Request> runStages(
+            TenantTask task, Request request, MemoryPool.Reservation encodedBlocks) {
         CompletableFuture<Request> converted = request.hasCommitRows()
                 ? task.runStep(() -> RowOperations.convertCommit(request))
+                        .thenApply(commit -> reserveGrowth(request, commit, encodedBlocks))
                 : CompletableFuture.completedFuture(request);
         return converted.thenCompose(commit -> verifyBlocks(task, new BlockVerifier(commit)));
+    }
+
+    /** The reservation of {@code request} covers one copy of its size besides its rows, but the blocks can be far larger. */
+    private static Request reserveGrowth(Request request, Request commit, MemoryPool.Reservation encodedBlocks) {
+        if (!encodedBlocks.tryResize(Math.max(0, RequestMemory.estimateBytes(commit) - request.getSerializedSize()))) {
+            throw new ShedException(MemoryPool.EXHAUSTED_RESPONSE);
+        }
+        return commit;
     }
 
     private static CompletableFuture<Request> verifyBlocks(TenantTask task, BlockVerifier verifier) {
