@@ -28,16 +28,4 @@ class ManySeedsTest {
             failovers.clusterRecoversFromFailoversThatOverloadTheSurvivors();
         }
     }
-
-    @Test
-    @ExpectedToFail(
-            value = "Shards do not share their reads of a segment's blocks",
-            withExceptions = AssertionError.class)
-    void crashCostsTwoRequestsForEachSlot() {
-        for (int seed = 1; seed <= SEED_COUNT; seed++) {
-            StabilityTest test = new StabilityTest(seed);
-            test.measureCalmCluster();
-            test.assertCrashCostsTwoRequestsForEachSlot();
-        }
-    }
 }

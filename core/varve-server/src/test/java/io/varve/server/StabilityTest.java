@@ -1,7 +1,5 @@
 package io.varve.server;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.server.placement.PlacementOptions;
 import java.time.Duration;
@@ -155,6 +153,10 @@ class StabilityTest {
 
         checkRecovery(RECOVERY_SECONDS);
 
+        // One request for the records, one for the blocks, and the clients' own reads of blocks.
+        softly.assertThat(streams.computeReadsPerSlot(killed))
+                .as("I4: reads of a slot")
+                .isLessThan(2);
         softly.assertThat(streams.computeMaxReadRatio(killed))
                 .as("I4: bytes read of the stream")
                 .isLessThan(2);
@@ -166,21 +168,6 @@ class StabilityTest {
                 .isLessThan(1000);
         checkSealed(killed);
         checkEpochs(2 * lostCount);
-    }
-
-    /** {@link ManySeedsTest} runs this. */
-    void assertCrashCostsTwoRequestsForEachSlot() {
-        VirtualProcess killed = cluster.getProcess(0);
-        killed.kill();
-        runLoad("crash", RATE, 3);
-
-        restartNode(0);
-
-        checkRecovery(RECOVERY_SECONDS);
-        // One request for the records, one for the blocks, and the clients' own reads of blocks.
-        assertThat(streams.computeReadsPerSlot(killed))
-                .as("I4: reads of a slot")
-                .isLessThan(2);
     }
 
     @Test

@@ -151,8 +151,9 @@ public final class HedgePolicy {
     }
 
     int getReadBackCount(RequestClass request) {
-        return (int) Math.round(
-                MAX_READ_BACK_COUNT * Math.min(budget.getShare(request), budget.getShare(RequestClass.SMALL_READ)));
+        int maxCount = request.priority() == Priority.CRITICAL_SEAL ? 1 : MAX_READ_BACK_COUNT;
+        return (int)
+                Math.round(maxCount * Math.min(budget.getShare(request), budget.getShare(RequestClass.SMALL_READ)));
     }
 
     /** Records the result of a first read-back. The delay converges to that of {@link #READ_BACK_MISS_SHARE}. */

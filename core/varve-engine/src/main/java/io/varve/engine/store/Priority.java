@@ -10,6 +10,8 @@ public enum Priority {
     CRITICAL_SPARSE(2, 0.7, 0.3),
     /** Commits wait, but there are too many bytes to send twice as a rule. */
     CRITICAL_BULK(1, 0.8, 0.28),
+    /** Each standby of a failed leader seals dozens of keys at once, so a seal gets only one {@link ReadBack} (I4). */
+    CRITICAL_SEAL(2, 0.7, 0.3),
     /** One request waits. */
     FOREGROUND(1, 0.95, 0.1),
     /** A root, a stream record or a segment that is not worth a hedge. Only a stalled attempt is repeated. */

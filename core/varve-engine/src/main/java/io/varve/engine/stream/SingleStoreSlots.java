@@ -131,7 +131,7 @@ final class SingleStoreSlots implements Slots {
         CompletableFuture<Optional<SegmentFooter>> result = new CompletableFuture<>();
         Futures.propagateResult(
                 findSegment(keys, key -> {
-                    CompletableFuture<Optional<String>> write = store.createObject(key, seal, Priority.CRITICAL_SPARSE);
+                    CompletableFuture<Optional<String>> write = store.createObject(key, seal, Priority.CRITICAL_SEAL);
                     // One copy decides the slot, so the others are not read (I4).
                     result.thenRun(() -> write.cancel(false));
                     return write.thenCompose(token -> token.isPresent()
