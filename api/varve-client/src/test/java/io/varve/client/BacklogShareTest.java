@@ -98,7 +98,7 @@ class BacklogShareTest {
         recentCommitCount = 0;
     }
 
-    /** A quarter of the backlog's eighth can go to its newest calls, and some of its attempts are shed. */
+    /** Some of the backlog's permits go to its newest calls, and some of its attempts are shed. */
     private void assertBacklogShare() {
         assertThat(recentCommitCount).isPositive();
         assertThat(backlogCommitCount).isGreaterThan((backlogCommitCount + recentCommitCount) / 16);

@@ -240,7 +240,7 @@ final class Leader {
     private CompletableFuture<Response> decideMutation(IndexView view, LeaderWork work) {
         Request request = work.request;
         if (request.hasBeginTransaction()
-                && !transactionLimit.tryAddTransaction(
+                && !transactionLimit.mayBeginTransaction(
                         view, request.getDatabase(), epoch.getEnvironment().nanoTime())) {
             return CompletableFuture.completedFuture(Failures.newOverloadResponse("Database '" + request.getDatabase()
                     + "' has reached the limit of " + OpenTransactionLimit.MAX_OPEN_COUNT + " open transactions"));
@@ -262,6 +262,9 @@ final class Leader {
         }
         if (!tryApplyDecision(work, decision)) {
             return CompletableFuture.completedFuture(newBacklogResponse());
+        }
+        if (request.hasBeginTransaction()) {
+            transactionLimit.recordBegin(request.getDatabase());
         }
         work.timer.recordDecision(epoch.getEnvironment().nanoTime());
         readCounter.recordResponse(request, response);

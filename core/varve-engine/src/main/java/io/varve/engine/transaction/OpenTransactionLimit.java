@@ -1,6 +1,9 @@
 package io.varve.engine.transaction;
 
+import io.varve.engine.index.Cursor;
+import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.state.Keys;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,22 +23,33 @@ public final class OpenTransactionLimit {
 
     private final Map<String, UpperBound> boundsByDatabase = new HashMap<>();
 
-    /** Returns whether {@code database} may begin a transaction. A repeat after a cache miss only raises the upper bound. */
-    public boolean tryAddTransaction(IndexView view, String database, long nowNanos) {
+    /** Returns whether {@code database} may begin a transaction. */
+    public boolean mayBeginTransaction(IndexView view, String database, long nowNanos) {
         UpperBound bound = boundsByDatabase.get(database);
         if (bound == null
                 || (bound.openCount() >= MAX_OPEN_COUNT && nowNanos - bound.countNanos() >= RECOUNT_INTERVAL_NANOS)) {
-            bound = new UpperBound(
-                    TransactionState.scanOpen(view, database, "")
-                            .limit(MAX_OPEN_COUNT)
-                            .count(),
-                    nowNanos);
+            bound = new UpperBound(countTransactions(view, database), nowNanos);
             if (boundsByDatabase.size() >= MAX_DATABASE_COUNT) {
                 removeSmallestBound();
             }
+            boundsByDatabase.put(database, bound);
         }
-        boundsByDatabase.put(database, new UpperBound(bound.openCount() + 1, bound.countNanos()));
         return bound.openCount() < MAX_OPEN_COUNT;
+    }
+
+    public void recordBegin(String database) {
+        boundsByDatabase.computeIfPresent(
+                database, (name, bound) -> new UpperBound(bound.openCount() + 1, bound.countNanos()));
+    }
+
+    private static int countTransactions(IndexView view, String database) {
+        byte[] prefix = Keys.encode(database);
+        Cursor cursor = view.scan(Family.OPEN_TRANSACTIONS, prefix, Keys.getPrefixEnd(prefix));
+        int openCount = 0;
+        while (openCount < MAX_OPEN_COUNT && cursor.next()) {
+            openCount++;
+        }
+        return openCount;
     }
 
     /** That database is the cheapest to count again. */

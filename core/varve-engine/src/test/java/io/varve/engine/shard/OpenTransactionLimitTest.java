@@ -20,7 +20,13 @@ class OpenTransactionLimitTest {
     private static final int BATCH_SIZE = 1000;
 
     private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
-    private final ShardFixture.TestNode leader = fixture.startNode(new MemoryPool(512 << 20));
+    private final ShardFixture.TestNode leader;
+
+    /** The node has the limits of a heap of 1 GiB. */
+    OpenTransactionLimitTest() {
+        fixture.indexCacheBytes = 128 << 20;
+        leader = fixture.startNode(new MemoryPool(512 << 20));
+    }
 
     @Test
     void beginIsShedAtTheLimitUntilATransactionEnds() {
