@@ -1,21 +1,23 @@
 # Limits of fault tests that had been loosened
 
-An independent review of the history found them. All three are tests again, in `ManySeedsTest`, and **all three still fail**. They are marked as expected to fail. None loses data or gives a wrong answer.
+An independent review of the history found three limits that had been removed, or that held only on seed 1. None loses data or gives a wrong answer. All figures are in virtual time.
 
-| Limit | Measured |
+| Limit | State |
 |---|---|
-| After a crash, a node sends fewer than 2 requests for each slot (I4) | 2.03 and 2.12 on seeds 1 and 2 |
-| 4 s after an overload of the store link, ten commits each take under 200 ms, and goodput during it is over 45 commits/s | Release 0.3.0 fails 14 of 24 seeds: 11 the latency, 3 the goodput. This release failed 15 to 18 |
-| A cold restart keeps commits under 1 s, and two failovers at 75% CPU under 10 s | Of 8 seeds, two have 1,190 ms, and one 10,392 ms |
+| 4 s after an overload of the store link, ten commits each take under 200 ms | [Fixed](bug-slow-recovery-of-store-link.md), and in `OverloadTest` again |
+| After a crash, a node sends fewer than 2 requests for each slot (I4) | Fixed, and in `StabilityTest.crashCostsOneReadOfTheStream` again |
+| A cold restart keeps commits under 1 s, and two failovers at 75% CPU under 10 s | **Open.** `ManySeedsTest.boundsLatencyOfColdRestarts` is expected to fail |
 
-Seed 1 of `OverloadTest` had passed by chance, and failed once other fixes changed the random sequence. That test keeps its other assertions, and its limit of 200 ms for those ten commits moved to `ManySeedsTest`.
+## Requests for each slot
 
-While the link counts as saturated, a commit needs an upload and a log write. Two attempts failed:
+Seeds 1 and 2 had 2.03 and 2.12. The suspected cause, that shards do not share their reads of blocks, was not the main one. Each standby seals three keys of each of the last slots,
+and read each seal back up to four times. A dozen slots thus got 70 to 170 reads each.
 
-| Attempt | Seeds that fail, of 24 |
-|---|---|
-| None | 15 |
-| Three spare permits in the client's window, instead of one | 15 |
-| Inline blocks on a saturated link | 24, all by goodput |
+**Fix.** A seal is read back once. The limit then held on seeds 1 to 4. **Cost.** A seal with a slow reply may be confirmed later. That was not measured.
+The limit of six times the segments' bytes during the takeover stays as a second check.
 
-No fix was tried for the other two. I4 needs shards to share their reads of a segment's blocks, although they rebuild their packs at different times.
+## Cold restarts
+
+Of 16 seeds, two missed the first limit (1,103 and 1,573 ms), and two the second (10,350 and 11,193 ms). In two traced misses of the first, the slow commits follow the crash, and
+precede the restart. In one of them the two survivors, at 75% CPU, sent about 850 writes and 1,300 reads of log keys in 0.8 s, against about 100 and 190 in a calm 0.2 s. The probable cause is that
+the batch of seals grows from 12 to 48 slots. Fewer read-backs did not fix it: one of 16 seeds still had 1,387 ms. Smaller batches were not tried, and the second limit was not traced.

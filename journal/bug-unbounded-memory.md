@@ -12,7 +12,7 @@ A request can be shed. A replay, a merge or an index read of maintenance cannot,
 - Accounts of up to 1 MiB pass the waiters and ignore the overdraft, so a large rollback does not stop every cache miss.
 
 The new stages have no guaranteed share that the others must leave unused, so a calm node has its earlier limits. Each can always use a sixteenth of the pool. The pool can thus be
-exceeded by three sixteenths plus the overdrafts. A quarter of the heap is outside the pool and the caches for that. This is a bound for each holder, and no proof
+exceeded by three sixteenths, [a reserve for index reads](bug-large-commits-block-index-reads.md) and the overdrafts. A quarter of the heap is outside the pool and the caches for that. This is a bound for each holder, and no proof
 that all worst cases together fit a heap of 1 GiB.
 
 ## Holders
@@ -44,8 +44,15 @@ Still outside the pool, found by reading and not tried:
 
 - The HTTP/2 window of a stream that the node has stopped reading, 8 MiB of direct memory for each connection, counts only after its client has read nothing for 2 s.
 - A log of format version 1 is charged after it has been read.
-- A drop or an expiry reads all open transactions of its database in one read, and their number has no limit.
-- The blocks that `commit_rows` has encoded count only by the size of its rows.
+- The records with which a backup deletes open transactions, a few keys for each batch.
+
+Three more were found by reading and then bounded. No crash was reproduced for them.
+
+| Holder | Bound | Test |
+|---|---|---|
+| A drop aborts all open transactions of its database in one decision | A begin is shed at 100,000. Aborting them in steps was rejected, because a drop that is then refused would have had an effect | `OpenTransactionLimitTest` |
+| A backup read the journals of all open transactions at once | Reads of 8 MiB plus one journal | `BackupJournalMemoryTest` |
+| The blocks that `commit_rows` has encoded counted only by the size of its rows | Reserved in `requests` until the reply | `CommitRowsMemoryTest` |
 
 ## Leads
 
