@@ -5,7 +5,7 @@ An independent review of the history found three limits that had been removed, o
 | Limit | State |
 |---|---|
 | 4 s after an overload of the store link, ten commits each take under 200 ms | [Fixed](bug-slow-recovery-of-store-link.md), and in `OverloadTest` again |
-| After a crash, a node sends fewer than 2 requests for each slot (I4) | Fixed, and in `StabilityTest.crashCostsOneReadOfTheStream` again |
+| After a crash, a node sends fewer than 2 requests for each slot (I4) | Holds on most seeds, and is in `StabilityTest.crashCostsOneReadOfTheStream` again |
 | A cold restart keeps commits under 1 s, and two failovers at 75% CPU under 10 s | **Open.** `ManySeedsTest.boundsLatencyOfColdRestarts` is expected to fail |
 
 ## Requests for each slot
@@ -13,8 +13,8 @@ An independent review of the history found three limits that had been removed, o
 Seeds 1 and 2 had 2.03 and 2.12. The suspected cause, that shards do not share their reads of blocks, was not the main one. Each standby seals three keys of each of the last slots,
 and read each seal back up to four times. A dozen slots thus got 70 to 170 reads each.
 
-**Fix.** A seal is read back once. The limit then held on seeds 1 to 4. **Cost.** A seal with a slow reply may be confirmed later. That was not measured.
-The limit of six times the segments' bytes during the takeover stays as a second check.
+**Fix.** A seal is read back once. The limit then held on 7 of 8 seeds, and the other had 2.09. **Cost.** A seal with a slow reply may be confirmed later. That was not measured.
+The limit of six times the segments' bytes during the takeover stays as a second check. One of those seeds missed it, with 6.3.
 
 ## Cold restarts
 

@@ -18,7 +18,7 @@ but failed two other cases of `OverloadTest` on 2 of 12 seeds each.
 
 **Left.** The one seed had a commit of 217 ms. A checkpoint's index file occupies this link for 130 ms, so some seed will always miss the limit.
 
-**A second case.** `drainsBacklogAtNearlyFullCapacity` passes 12 of 12 seeds on 0.3.0, and had begun to fail 8. Ten swaps of the stream record a second (S14) take about 2% of that test's event loop.
+**A second case.** `drainsBacklogAtNearlyFullCapacity` passes 12 of 12 seeds on 0.3.0, and had begun to fail 8. Ten swaps of the stream record a second (S14) then took about 2% of that test's event loop.
 The newest calls of a backlog now get an eighth of its permits instead of a quarter, and 1 of 24 seeds fails, at 5,121 ms. `keepsGoodputAtThreeTimesCapacityAndRecovers` also fails 1 of 24.
 
 **Tests.** `OverloadTest`, `ManySeedsTest`, `LatencyWindowTest` and `CongestionDetectorTest`.
