@@ -63,6 +63,9 @@ final class RetentionScenarioTest extends ScenarioTestBase {
         Database issuerCopy = cluster.newClient(issuer, 0).build().getDatabase("copy");
         assertThatThrownBy(() -> await(issuerCopy.resolveAsync(RequestIdentity.ofRequestId(id))))
                 .isInstanceOf(UncertainOutcomeException.class);
+        assertThatThrownBy(
+                        () -> await(newCommit(issuerCopy, "after").requestId(id).commitAsync()))
+                .isInstanceOf(UncertainOutcomeException.class);
         assertThat(await(newCommit(issuerCopy, "new").commitAsync()).version()).isEqualTo(2);
     }
 
@@ -79,6 +82,10 @@ final class RetentionScenarioTest extends ScenarioTestBase {
         VarveClient client = newClient("operator").build();
         Database copy = client.getDatabase("copy");
         assertThatThrownBy(() -> await(newCommit(copy, "a").requestId(id).commitAsync()))
+                .isInstanceOf(RejectedException.class);
+        RequestId lostId = RequestId.generate(environment.currentTimeMillis(), environment.getRandom());
+        await(newCommit(database, "d").requestId(lostId).commitAsync());
+        assertThatThrownBy(() -> await(newCommit(copy, "d").requestId(lostId).commitAsync()))
                 .isInstanceOf(RejectedException.class);
 
         DatabaseRestore.restoreDatabase(
@@ -103,6 +110,8 @@ final class RetentionScenarioTest extends ScenarioTestBase {
                 environment,
                 progress));
         assertThatThrownBy(() -> await(newCommit(copy, "a").requestId(id).commitAsync()))
+                .isInstanceOf(UncertainOutcomeException.class);
+        assertThatThrownBy(() -> await(newCommit(copy, "d").requestId(lostId).commitAsync()))
                 .isInstanceOf(UncertainOutcomeException.class);
         runSeconds(5);
         assertThatThrownBy(() -> await(newCommit(copy, "b").requestId(futureId).commitAsync()))
