@@ -12,6 +12,8 @@ import com.google.common.collect.MultimapBuilder;
 import io.varve.client.TransactionInfo.State;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.verify.history.CallResult;
+import io.varve.verify.history.CallResult.ErrorClass;
+import io.varve.verify.history.CallResult.Thrown;
 import io.varve.verify.history.CallResult.TransactionState;
 import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.ClientCall.CommitEdits;
@@ -159,7 +161,12 @@ final class TransactionCheck {
                         call,
                         version);
             }
+            // No leader decides an invalid commit, so its uncertain outcome leaves room for an earlier attempt (R11).
+            boolean isUndecided = call.hasError(FailureCode.INVALID_ARGUMENT)
+                    && call.result() instanceof Thrown thrown
+                    && thrown.errorClass() == ErrorClass.UNCERTAIN;
             boolean isRefusedCommit = call.call() instanceof CommitEdits
+                    && !isUndecided
                     && FailureCodes.isRefusal(call.result())
                     && !call.isRetryableConflict();
             if (isRefusedCommit
