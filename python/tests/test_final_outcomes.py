@@ -73,7 +73,9 @@ def test_timeout_reports_uncertain_outcome(
         async with client if closes_client else contextlib.nullcontext():
             await FORMS[form](lambda: FORMS[inner_form](lambda: client.get_database("acme").new_commit().commit()))
 
-    with pytest.raises(varve.UncertainOutcomeError):
+    # A task group wraps the error if it reaches a task before that task's cancellation does.
+    raises_in_group = pytest.RaisesGroup(varve.UncertainOutcomeError, allow_unwrapped=True, flatten_subgroups=True)
+    with raises_in_group if "task_group" in (form, inner_form) else pytest.raises(varve.UncertainOutcomeError):
         run_until_timeout(node, run_form, timeout_form)
     asyncio.run(client.close())
 
