@@ -14,3 +14,5 @@ as its shortest text, as 0.3.0 documented. The suggested causes were right.
 `test_float_enters_decimal_by_shortest_text`.
 
 **Cost.** JSON keys that differ only in spaces or escapes are one key. Speed was not measured.
+
+**Rerun.** The review's case now doubles no row. It still reports a difference, because a replaced row has the file's spelling of its JSON key.

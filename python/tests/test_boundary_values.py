@@ -189,3 +189,11 @@ def test_refuses_map_keys_that_sql_finds_equal(database: varve.Database, keys: l
     with pytest.raises(varve.InvalidRequestError, match="'x' has a map with keys that SQL finds equal"):
         database.get_table("events").append({"x": pa.MapArray.from_arrays([0, 2], keys, [1, 2])})
     database.get_table("events").append({"x": pa.MapArray.from_arrays([0, 1, 2], keys, [1, 2])})
+
+
+@pytest.mark.xfail(strict=True, raises=varve.AlreadyCommittedError, reason="The repeat also has the index as a column")
+def test_replays_keyed_append_that_dropped_series_index(database: varve.Database) -> None:
+    totals = pd.Series([1, 2], pd.Index(["Lima", "Oslo"], name="city"))
+    # Release 0.3.0 sent only the values of a series.
+    database.get_table("events").append({"total": totals.array}, idempotency_key="job")
+    assert database.get_table("events").append({"total": totals}, idempotency_key="job").replayed
