@@ -23,7 +23,7 @@ PRIVATE_MAVEN := ./mvnw -Dquick -Dmaven.repo.local=$(SCRATCH_DIRECTORY)/reposito
 TEST_MODULE := cd $(SCRATCH_DIRECTORY)/slow; $(PRIVATE_MAVEN) surefire:test --projects
 
 MODULES := $(patsubst %/src/test,%,$(wildcard */*/src/test))
-LONGEST_MODULES := dev/varve-verify dev/varve-tools dev/varve-bench core/varve-server apps/varve-cli examples/kafka
+LONGEST_MODULES := core/varve-server dev/varve-verify apps/varve-cli api/varve-sql dev/varve-tools dev/varve-bench examples/kafka
 SLOW_STAGES := $(addprefix slow-tests-,$(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES))))
 MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml))
 
