@@ -1,0 +1,30 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class UndeclaredSegmentLossTest {
+    @Test
+    @ExpectedToFail(value = "The store is as it was before the commit (S14)", withExceptions = AssertionError.class)
+    void refusesShardThatLostItsLastSegmentWithItsLeader() {
+        LostSegmentTest scenario = new LostSegmentTest();
+        scenario.first.connection.holdRequests("put .*/index/.*|put streams/.*");
+        List<String> earlierKeys = scenario.listSegmentKeys();
+        scenario.first.commitBlock(0);
+        scenario.first.process.kill();
+        scenario.objects
+                .delete(scenario.listSegmentKeys().stream()
+                        .filter(key -> !earlierKeys.contains(key))
+                        .toList())
+                .join();
+
+        CompletableFuture<?> takeover = scenario.second.startTakeover(0);
+        scenario.runSeconds(10);
+
+        assertThat(takeover).isCompletedExceptionally();
+    }
+}
