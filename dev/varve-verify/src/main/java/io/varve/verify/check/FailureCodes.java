@@ -20,7 +20,6 @@ final class FailureCodes {
                 && thrown.errorClass() != CallResult.ErrorClass.UNEXPECTED
                 && thrown.code() != FailureCode.LEDGER_EXPIRED
                 && thrown.code() != FailureCode.SUPERSEDED
-                && thrown.code() != FailureCode.ABORTED
                 && (hasClass(result, OutcomeClass.UNCERTAIN) || hasClass(result, OutcomeClass.NOT_ADMITTED));
     }
 

@@ -61,13 +61,13 @@ final class RefusalCheck {
                                 .anyMatch(edit ->
                                         edit.drop() && !edit.addedHashes().isEmpty());
             case VERSION_CONFLICT ->
-                sent.write instanceof ClientCall.Drop
-                        ? timeline.mayBeAbsent(sent.getFirstInvokeNanos(), endNanos)
-                        : sent.write instanceof CommitEdits commit
-                                && currentVersion != null
-                                && minVersion <= currentVersion
-                                && currentVersion <= maxVersion
-                                && model.mayConflict(commit, currentVersion);
+                currentVersion != null
+                        && minVersion <= currentVersion
+                        && currentVersion <= maxVersion
+                        && (sent.write instanceof ClientCall.Drop
+                                ? timeline.mayBeAbsent(sent.getFirstInvokeNanos(), endNanos)
+                                : sent.write instanceof CommitEdits commit
+                                        && model.mayConflict(commit, currentVersion));
             case TABLE_NOT_FOUND, BLOCK_NOT_FOUND ->
                 sent.write instanceof CommitEdits commit
                         && LongStream.rangeClosed(minVersion, maxVersion)

@@ -28,7 +28,7 @@ final class UncertaintyCheck {
 
     private UncertaintyCheck(DatabaseHistory database) {
         context = database.context();
-        firstReceiptNanos = database.calls().stream()
+        firstReceiptNanos = context.calls.stream()
                 .filter(call -> call.findReceipt() != null)
                 .mapToLong(RecordedCall::completeNanos)
                 .min()

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.testkit.Trace;
 import java.util.concurrent.CompletableFuture;
@@ -27,19 +28,20 @@ final class RefusalInvariant {
             }
             unrefusedDeliveries.add(request.getRequestId());
             CompletableFuture<Response> reply = handler.handle(request);
-            // A key or a transaction can also replay the result of another request.
-            if (!request.getCommit().hasTransaction()
-                    && request.getIdempotencyKey().isEmpty()) {
-                reply.thenAccept(response -> checkResponse(request.getRequestId(), response));
-            }
+            reply.thenAccept(response -> checkResponse(request, response));
             return reply;
         };
     }
 
-    private void checkResponse(String requestId, Response response) {
+    private void checkResponse(Request request, Response response) {
+        String requestId = request.getRequestId();
+        // A key or a transaction can also replay the result of another request.
+        boolean isOwnReplay = response.getReplayed()
+                && !request.getCommit().hasTransaction()
+                && request.getIdempotencyKey().isEmpty();
         if (Failures.hasCode(response, FailureCode.OVERLOADED)) {
             unrefusedDeliveries.remove(requestId);
-        } else if (response.getReplayed() && response.hasReceipt() && unrefusedDeliveries.count(requestId) == 1) {
+        } else if (isOwnReplay && response.hasReceipt() && unrefusedDeliveries.count(requestId) == 1) {
             trace.addViolation(
                     "REFUSED_COMMIT_APPLIED",
                     "Request " + requestId + " was replayed, but all of its other attempts were refused");

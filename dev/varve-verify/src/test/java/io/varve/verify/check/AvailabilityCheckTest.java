@@ -50,7 +50,7 @@ class AvailabilityCheckTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"LEDGER_EXPIRED", "SUPERSEDED", "CONNECTION_LOST"})
+    @EnumSource(names = {"LEDGER_EXPIRED", "SUPERSEDED", "CONNECTION_LOST", "ABORTED"})
     void findsUncertaintyWithoutCause(FailureCode code) {
         history.addCommit(newCommit("a"));
         history.addCall(newCommit("b", "job", null), newUncertainty(code));
