@@ -24,6 +24,8 @@ Other random node ids then exposed an older fault in `PartitionTest`. A candidat
 
 `FailureDetectionTest`. All eight cases of refused connections and of a killed standby failed before.
 
+`MixedPartitionTest` shows the open case of one refusing and one silent peer, and is expected to fail.
+
 ## Cost
 
 If most nodes are killed at once, the others take over after about 4 s instead of at once, in virtual time. A node of three that one peer refuses while the other is silent can still take the first one's shards.

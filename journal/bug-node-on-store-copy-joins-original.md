@@ -24,6 +24,8 @@ Rejected by argument: answering an unknown sender as a wrong receiver. A paused 
 
 `IdentityScenarioTest.nodeOnCopyDoesNotJoinOriginal`, which fails without the checks, and a rule mutation. With the first version on real processes, a copy stayed apart with 0.3.0 on either side. A rolling upgrade of three nodes under clients of both releases had 6,883 commits, of which none failed and the slowest took 346 ms.
 
+`ReplicatedStoreTest` shows, against a stub, that a node on a replica still introduces itself to a node of 0.1.0. That case is expected to fail.
+
 ## Cost
 
 Three protocol fields, and one read for an unknown sender. The first upgraded node waits for another's listing, for up to 15 s.

@@ -22,6 +22,8 @@ Both changes only turn an answer into an uncertain one, so they weaken neither R
 
 `RestoredOutcomeTest`. Two cases failed before, and the one with six minutes is expected to fail.
 
+`RestoredFenceTest` shows the equal position, and is expected to fail too.
+
 ## Cost
 
 In those five minutes, only a re-send settles a request that never arrived. An HTTP worker needs a request id to rerun a fenced job after a restore, so the example worker now sends one.

@@ -33,6 +33,8 @@ A node also refuses zones with segments if its main store has never had a stream
 
 `ZoneOwnershipTest`, of which two cases of a copy fail under the rule mutation, and `LogStoreCheckTest.refusesZoneWithSegmentsOfAnotherCluster`.
 
+Three cases of `AmbiguousZoneOwnerTest` are expected to fail: a changed address, a stopped upgrade, and a copy with the same URI and zones.
+
 ## Cost
 
 Two fields in `ZonesFooter`. A copy cannot lead a shard whose zonal stream is open. A takeover from a node with another URI first makes three store requests, not measured. Segments without a verified owner keep erasures incomplete until the operator adopts them.

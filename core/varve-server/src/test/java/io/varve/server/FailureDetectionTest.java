@@ -88,7 +88,7 @@ class FailureDetectionTest {
         assertThat(cluster.countLedShards(1) + cluster.countLedShards(2)).isEqualTo(cluster.shardCount);
     }
 
-    private static Set<Shard> findLedShards(VirtualProcess... processes) {
+    static Set<Shard> findLedShards(VirtualProcess... processes) {
         return Stream.of(processes)
                 .flatMap(process -> process.node.getShards().stream())
                 .filter(shard -> shard.getStatus().isLeader())

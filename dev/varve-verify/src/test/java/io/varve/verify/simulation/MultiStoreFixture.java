@@ -2,8 +2,12 @@ package io.varve.verify.simulation;
 
 import io.varve.client.CommitResult;
 import io.varve.client.VarveClient;
+import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.ZoneOpener;
+import io.varve.engine.stream.StreamLayout;
 import io.varve.server.Node;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeRuntime;
@@ -11,6 +15,7 @@ import io.varve.storage.ByteRange;
 import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.Testbed;
 import io.varve.testkit.VirtualEnvironment;
@@ -68,6 +73,30 @@ final class MultiStoreFixture {
                                     .orElseThrow()
                                     .bytes())
                     .join();
+        }
+    }
+
+    /** Rewrites the zone lists in the store {@code uri} as release 0.3.0 wrote them. */
+    void clearStreamOwners(String uri) {
+        ObjectStore objects = getStore(uri).getObjects();
+        for (String key : listKeys(uri)) {
+            if (StreamLayout.parseZonesKey(key).isPresent()) {
+                StoredObject object = objects.get(key, ByteRange.all()).join().orElseThrow();
+                ObjectFormat format = ObjectFormat.detectFormat(key, object);
+                ZonesFooter footer =
+                        format
+                                .decodeFooter(key, object)
+                                .parse(ObjectType.STREAM_ZONES, ZonesFooter.parser())
+                                .toBuilder()
+                                .clearOwnerUri()
+                                .clearWriterNodeId()
+                                .build();
+                objects.compareAndSwap(
+                                key,
+                                object.token(),
+                                format.encodeObject(key, ObjectType.STREAM_ZONES, List.of(), footer.toByteString()))
+                        .join();
+            }
         }
     }
 

@@ -2,14 +2,8 @@ package io.varve.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.identity.ClusterIdentity;
-import io.varve.engine.store.ObjectFormat;
-import io.varve.engine.store.ObjectType;
 import io.varve.engine.stream.StreamLayout;
-import io.varve.storage.ByteRange;
-import io.varve.storage.ObjectStore;
-import io.varve.storage.StoredObject;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,26 +74,7 @@ class ZoneOwnershipTest implements Scenario {
 
     @Test
     void streamWithoutOwnerIsDeletedOnlyAfterAdoption() {
-        ObjectStore objects = fixture.getStore("production").getObjects();
-        for (String key : fixture.listKeys("production")) {
-            if (StreamLayout.parseZonesKey(key).isPresent()) {
-                StoredObject object = objects.get(key, ByteRange.all()).join().orElseThrow();
-                ObjectFormat format = ObjectFormat.detectFormat(key, object);
-                ZonesFooter footer =
-                        format
-                                .decodeFooter(key, object)
-                                .parse(ObjectType.STREAM_ZONES, ZonesFooter.parser())
-                                .toBuilder()
-                                .clearOwnerUri()
-                                .clearWriterNodeId()
-                                .build();
-                objects.compareAndSwap(
-                                key,
-                                object.token(),
-                                format.encodeObject(key, ObjectType.STREAM_ZONES, List.of(), footer.toByteString()))
-                        .join();
-            }
-        }
+        fixture.clearStreamOwners("production");
         RunningNode node = fixture.startNode("a", "production", ZONES);
         fixture.runSeconds(60);
         assertThat(fixture.listKeys(ZONES[0])).containsAll(zoneKeys);

@@ -1,0 +1,52 @@
+package io.varve.engine.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.protocol.v1.PolicySettings;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
+import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.SetPolicy;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A policy change is in transit for 40 s, and arrives after a later one was acknowledged. */
+class DelayedPolicyTest {
+    private static final Duration LATER_RETENTION = Duration.ofDays(30);
+
+    private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
+    private final TestNode leader = fixture.startLeaderWithDatabase();
+    private final Request.Builder delayedChange = newRetentionChange(Duration.ofSeconds(1));
+
+    @Test
+    @ExpectedToFail(value = "Policy changes apply in arrival order", withExceptions = AssertionError.class)
+    void delayedChangeDoesNotOverwriteLaterOne() {
+        verifyLaterChangeRemains();
+    }
+
+    @Test
+    void resolvedChangeDoesNotOverwriteLaterOne() {
+        leader.execute(delayedChange.clone().setResolve(Resolve.getDefaultInstance()));
+
+        verifyLaterChangeRemains();
+    }
+
+    private void verifyLaterChangeRemains() {
+        fixture.environment.runFor(Duration.ofSeconds(40));
+        Response response = leader.execute(newRetentionChange(LATER_RETENTION));
+        checkState(response.hasReceipt(), "The later change has no receipt: %s", response);
+
+        leader.execute(delayedChange);
+
+        assertThat(leader.getUsage().getPolicy().getRetentionMs()).isEqualTo(LATER_RETENTION.toMillis());
+    }
+
+    private Request.Builder newRetentionChange(Duration retention) {
+        return fixture.newRequest()
+                .setSetPolicy(SetPolicy.newBuilder()
+                        .setSettings(PolicySettings.newBuilder().setRetentionMs(retention.toMillis())));
+    }
+}
