@@ -14,6 +14,27 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PrefixPolicyOutcomeTest {
+    @Test
+    void changeCarriesLogPosition() {
+        ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder().setClusterId("cluster");
+        cluster.addShardsBuilder();
+        Set<Long> sentPositions = ConcurrentHashMap.newKeySet();
+        RequestHandler handler = request -> {
+            Response.Builder response = Response.newBuilder().setCluster(cluster);
+            if (request.hasGetLogPosition()) {
+                response.getLogStatusBuilder().setLogPosition(7);
+            } else if (request.hasSetPolicy()) {
+                sentPositions.add(request.getLogPosition());
+                response.getReceiptBuilder().setRequestId(request.getRequestId());
+            }
+            return CompletableFuture.completedFuture(response.build());
+        };
+        try (VarveClient client = VarveClient.connect(handler)) {
+            client.getPolicies().removePrefixPolicy("acme");
+        }
+        assertThat(sentPositions).containsExactly(7L);
+    }
+
     /** A resolve of the reported id must not say "no effect" while another shard's request can have one. */
     @Test
     void uncertainOutcomeNamesEveryRequestThatWasSent() {

@@ -38,11 +38,12 @@ public final class Policies {
         byte[] key = encodeKey(
                 change.hasDatabasePrefix(),
                 change.hasDatabasePrefix() ? change.getDatabasePrefix() : request.getDatabase());
+        PolicyEntry previous =
+                Objects.requireNonNullElse(POLICIES.get(decision.getView(), key), PolicyEntry.getDefaultInstance());
+        PolicyChanges.recordChange(decision, request, key, toMessage(previous));
         if (change.getRemove()) {
             decision.getBatch().delete(Family.POLICIES, key);
         } else {
-            PolicyEntry previous =
-                    Objects.requireNonNullElse(POLICIES.get(decision.getView(), key), PolicyEntry.getDefaultInstance());
             POLICIES.put(
                     decision.getBatch(),
                     key,

@@ -58,12 +58,12 @@ public final class Removals {
                         header -> header.getLogPosition() <= position);
     }
 
-    private static boolean precedesCreation(
-            Decision decision, Request request, long creationPosition, long creationMillis) {
-        if (request.getLogPosition() != 0) {
+    /** Returns whether the call of {@code request} began before the decision with that position and time. */
+    static boolean precedesCreation(Decision decision, Request request, long creationPosition, long creationMillis) {
+        if (hasPosition(request)) {
             return request.getLogPosition() < creationPosition;
         }
-        long startMillis = Math.max(getIssueMillis(request), request.getClientTimeMs());
+        long startMillis = getStartMillis(request);
         // A request that arrives promptly passes, so that a clock that is slightly behind refuses nothing.
         long maxDelayMillis =
                 Math.min(WallTime.TOLERANCE_MILLIS, TimeUnit.NANOSECONDS.toMillis(Requests.getTimeoutNanos(request)));
@@ -81,18 +81,30 @@ public final class Removals {
                 && getIssueMillis(request) < creationMillis;
     }
 
+    /** The position of an empty log is zero. */
+    private static boolean hasPosition(Request request) {
+        return request.getLogPosition() != 0 || request.hasRunStart();
+    }
+
+    static long getStartMillis(Request request) {
+        return Math.max(getIssueMillis(request), request.getClientTimeMs());
+    }
+
+    static String getClockAdvice(Request request) {
+        return hasPosition(request)
+                ? ""
+                : ". If the caller's clock is behind, pass the result of get_log_position as log_position";
+    }
+
     private static long getIssueMillis(Request request) {
         return RequestId.parse(request.getRequestId()).getIssueTimeMillis();
     }
 
     private static FailureException newConflict(Request request, DatabaseEntry database, String subject) {
-        String advice = request.getLogPosition() == 0
-                ? ". If the caller's clock is behind, pass the result of get_log_position as log_position"
-                : "";
         return Databases.newConflict(
                 FailureCode.VERSION_CONFLICT,
                 request.getDatabase(),
                 database,
-                subject + " was created after this call began" + advice);
+                subject + " was created after this call began" + getClockAdvice(request));
     }
 }

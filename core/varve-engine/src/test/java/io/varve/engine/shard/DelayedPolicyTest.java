@@ -4,14 +4,16 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.PolicySettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SetPolicy;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A policy change is in transit for 40 s, and arrives after a later one was acknowledged. */
 class DelayedPolicyTest {
@@ -22,7 +24,6 @@ class DelayedPolicyTest {
     private final Request.Builder delayedChange = newRetentionChange(Duration.ofSeconds(1));
 
     @Test
-    @ExpectedToFail(value = "Policy changes apply in arrival order", withExceptions = AssertionError.class)
     void delayedChangeDoesNotOverwriteLaterOne() {
         verifyLaterChangeRemains();
     }
@@ -32,6 +33,34 @@ class DelayedPolicyTest {
         leader.execute(delayedChange.clone().setResolve(Resolve.getDefaultInstance()));
 
         verifyLaterChangeRemains();
+    }
+
+    @Test
+    void delayedChangeWithPositionDoesNotOutliveLaterRemoval() {
+        delayedChange.setLogPosition(getLogPosition());
+        leader.execute(fixture.newRequest().setSetPolicy(SetPolicy.newBuilder().setRemove(true)));
+
+        assertThat(leader.execute(delayedChange).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+        assertThat(leader.getUsage().getPolicy().hasRetentionMs()).isFalse();
+    }
+
+    @Test
+    void concurrentChangesApplyUnlessTheyContradictEachOther() {
+        long position = getLogPosition();
+        Request.Builder quotaChange = fixture.newRequest();
+        quotaChange.getSetPolicyBuilder().getSettingsBuilder().setMaxBytes(1000);
+
+        for (Request.Builder change :
+                List.of(newRetentionChange(LATER_RETENTION), newRetentionChange(LATER_RETENTION), quotaChange)) {
+            assertThat(leader.execute(change.setLogPosition(position)).hasReceipt())
+                    .isTrue();
+        }
+    }
+
+    private long getLogPosition() {
+        return leader.execute(fixture.newRequest().setGetLogPosition(GetLogPosition.getDefaultInstance()))
+                .getLogStatus()
+                .getLogPosition();
     }
 
     private void verifyLaterChangeRemains() {

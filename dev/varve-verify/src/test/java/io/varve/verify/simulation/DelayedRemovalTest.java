@@ -77,6 +77,23 @@ class DelayedRemovalTest extends ScenarioTestBase {
         assertThat(await(call)).isEqualTo(1);
     }
 
+    @Test
+    void delayedPolicyChangeSparesLaterOne() {
+        CompletableFuture<Response> call = startDelayed(() -> sendRequest(newRetentionChange(1000)));
+        Request later = newRetentionChange(1_000_000).setDatabase(DATABASE).build();
+        await(cluster.getNetwork()
+                .connect(cluster.startProcess("second operator"))
+                .send(findLeader().getAddress(), later, Duration.ofMinutes(1).toNanos()));
+
+        assertThat(await(call).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+    }
+
+    private Request.Builder newRetentionChange(long retentionMillis) {
+        Request.Builder request = Request.newBuilder().setRequestId(generateId().toString());
+        request.getSetPolicyBuilder().getSettingsBuilder().setRetentionMs(retentionMillis);
+        return request;
+    }
+
     private CompletableFuture<Response> sendDrop() {
         return sendRequest(Request.newBuilder()
                 .setRequestId(generateId().toString())

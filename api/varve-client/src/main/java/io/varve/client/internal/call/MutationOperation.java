@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps of any mutation: get the log position if it has a key (R10) or is a removal (R19),
+ * The steps of any mutation: get the log position if it has a key (R10) or is a removal (R19) or a policy change (R33),
  * send it, and resolve its identity if a plain error
  * needs that (R11). In the final response, the outcome class covers the whole call and not just one attempt.
  */
@@ -62,7 +62,7 @@ public final class MutationOperation implements Operation, Waiter {
     void start(@Nullable Response localFailure, @Nullable RunOrigin origin) {
         if (localFailure != null) {
             handleResponse(localFailure, Attempts.NONE);
-        } else if (origin != null && (hasKey || Requests.isRemoval(request))) {
+        } else if (origin != null && (hasKey || Requests.isRemoval(request) || request.hasSetPolicy())) {
             startDeadlineTimer();
             operations
                     .fetchLogPosition(request.getDatabase(), request.getIdempotencyKey())
