@@ -69,6 +69,7 @@ public final class Versions {
         DatabaseEntry database = Databases.getDatabase(view, name);
         new Retention(view, name, database).checkRetained(version);
         ManifestHeader manifest = requireNonNull(HEADERS.get(view, key));
+        query.requireRetainedVersion();
         query.requirePosition(Math.max(manifest.getLogPosition(), database.getImportPosition()));
         return manifest;
     }

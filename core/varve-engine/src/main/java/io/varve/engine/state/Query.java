@@ -13,6 +13,7 @@ public final class Query {
     private byte @Nullable [] nextKey;
     private long requiredPosition;
     private boolean requiresLatest;
+    private boolean readsVersion;
 
     /** {@code resumeKey} is the {@link #getNextKey} of the previous turn of the same request, or null in its first turn. */
     public Query(IndexView view, long leaderTimeMillis, @Nullable WallTime wallTime, byte @Nullable [] resumeKey) {
@@ -40,6 +41,15 @@ public final class Query {
     /** Declares that the answer depends on the records up to {@code logPosition} (R3). */
     public void requirePosition(long logPosition) {
         requiredPosition = Math.max(requiredPosition, logPosition);
+    }
+
+    /** Declares that the answer is from a version, which only a removal can invalidate (R34). */
+    public void requireRetainedVersion() {
+        readsVersion = true;
+    }
+
+    public boolean readsVersion() {
+        return readsVersion;
     }
 
     /** Declares that a newer leader could have changed the answer (R12). */
