@@ -39,6 +39,9 @@ public final class StreamReader {
     private static final int MAX_PROBE_COUNT = 64;
     private static final int MAX_READ_COUNT = 256;
 
+    /** For each page after the first. Otherwise every read of a dead leader's long log would wait for all of its pages. */
+    private static final long LISTING_REUSE_NANOS_PER_PAGE = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** A seal that is sent much later would stop a writer that nobody suspects any more. */
     private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -51,6 +54,9 @@ public final class StreamReader {
      * @param isPartial whether trimmed slots were skipped, whose sections only a root that is read afterwards covers
      */
     public record Sections(List<LogSection> sections, boolean isPartial) {}
+
+    /** A gap that a complete listing has shown to be the tail. */
+    private record ListedGap(long slot, long expiryNanos) {}
 
     private final StoreClient store;
     private final long streamId;
@@ -70,6 +76,7 @@ public final class StreamReader {
     private boolean hasSeenTail;
 
     private boolean isBusy;
+    private @Nullable ListedGap listedGap;
 
     /** Since when every walk has found an undecided slot. Later callers do not wait for it again. */
     private @Nullable Long undecidedSinceNanos;
@@ -193,7 +200,18 @@ public final class StreamReader {
     }
 
     private CompletableFuture<Void> walkToTail() {
-        return walkToTail(-1);
+        long gapSlot = durableSlot;
+        if (listedGap == null
+                || listedGap.slot() != gapSlot
+                || store.getEnvironment().nanoTime() - listedGap.expiryNanos() >= 0) {
+            return walkToTail(-1);
+        }
+        return hasSegment(gapSlot)
+                .thenCombine(hasSegment(gapSlot + 1), (isFilled, ignored) -> isFilled)
+                .thenCompose(isFilled -> isFilled
+                        ? CompletableFuture.completedFuture(false)
+                        : refreshRecord().thenApply(ignored -> durableSlot == gapSlot))
+                .thenCompose(isUnchanged -> isUnchanged ? CompletableFuture.completedFuture(null) : walkToTail(-1));
     }
 
     /** The previous walk found only one zone's copy of {@code singleCopySlot}. */
@@ -273,6 +291,9 @@ public final class StreamReader {
             return runUnless(hasSegment(gapSlot), this::walkToTail);
         }
         if (isReadOnly || listing.findHolder(gapSlot).isEmpty()) {
+            listedGap = new ListedGap(
+                    gapSlot,
+                    store.getEnvironment().nanoTime() + (listing.getPageCount() - 1) * LISTING_REUSE_NANOS_PER_PAGE);
             return CompletableFuture.completedFuture(null);
         }
         return runUnless(

@@ -24,6 +24,7 @@ final class TailListing {
 
     private final Map<Long, StoreClient> holdersBySlot = new HashMap<>();
     private long durableSlot;
+    private int pageCount;
 
     private TailListing() {}
 
@@ -37,6 +38,11 @@ final class TailListing {
     /** Returns a slot before which all are durable. */
     long getDurableSlot() {
         return durableSlot;
+    }
+
+    /** Returns the number of sequential requests that the listing took. */
+    int getPageCount() {
+        return pageCount;
     }
 
     /** Returns a store that had a copy of the segment of {@code slot}. */
@@ -73,6 +79,7 @@ final class TailListing {
         TailListing merged = new TailListing();
         for (TailListing listing : listings) {
             merged.durableSlot = Math.max(merged.durableSlot, listing.durableSlot);
+            merged.pageCount = Math.max(merged.pageCount, listing.pageCount);
             listing.holdersBySlot.forEach(merged.holdersBySlot::putIfAbsent);
         }
         return merged;
@@ -81,7 +88,9 @@ final class TailListing {
     private static CompletableFuture<TailListing> listStore(StoreClient store, long streamId, LongSupplier knownSlot) {
         ListMultimap<Long, String> keysBySlot =
                 MultimapBuilder.hashKeys().arrayListValues().build();
+        TailListing listing = new TailListing();
         return store.listPages(StreamLayout.getSlotPrefix(streamId), Priority.UNHEDGED, page -> {
+                    listing.pageCount++;
                     for (ListPage.Entry entry : page.entries()) {
                         StreamLayout.parseSlotKey(entry.key())
                                 .filter(id -> SlotListing.isSegment(entry))
@@ -89,13 +98,16 @@ final class TailListing {
                     }
                     return CompletableFuture.completedFuture(null);
                 })
-                .thenCompose(ignored -> readEvidence(store, streamId, knownSlot.getAsLong(), keysBySlot));
+                .thenCompose(ignored -> readEvidence(listing, store, streamId, knownSlot.getAsLong(), keysBySlot));
     }
 
     /** A writer's declarations only increase, so the last segment has the highest. */
     private static CompletableFuture<TailListing> readEvidence(
-            StoreClient store, long streamId, long knownSlot, ListMultimap<Long, String> keysBySlot) {
-        TailListing listing = new TailListing();
+            TailListing listing,
+            StoreClient store,
+            long streamId,
+            long knownSlot,
+            ListMultimap<Long, String> keysBySlot) {
         keysBySlot.keySet().forEach(slot -> listing.holdersBySlot.put(slot, store));
         listing.durableSlot = knownSlot;
         // S10: one zone's copy does not confirm a slot.

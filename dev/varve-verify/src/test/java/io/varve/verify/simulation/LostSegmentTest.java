@@ -24,10 +24,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** S14 and S15: a lost segment is not taken for the end of the log. */
 final class LostSegmentTest extends StreamTestBase {
     private static final String CHECKPOINT_AND_RECORD_WRITES = "put .*/index/.*|put streams/.*";
+
+    /** Their segments fill more than one page of a listing. */
+    private static final int LONG_LOG_COMMIT_COUNT = 1_100;
 
     private final Map<String, ByteBuffer> lostObjects = new TreeMap<>();
     private final List<String> replicatedKeys = new ArrayList<>();
@@ -148,6 +153,40 @@ final class LostSegmentTest extends StreamTestBase {
         commitBlocks(12);
         loseObjects(listSegmentKeys());
         commitBlocks(1);
+
+        assertReadIsRefused();
+    }
+
+    @Test
+    void readerDoesNotRepeatLongListingOfUnchangedStream() {
+        first.holdCheckpoints();
+        commitBlocks(LONG_LOG_COMMIT_COUNT);
+        first.process.kill();
+        awaitVersion(reader.startStoreRead(0));
+
+        reader.connection.holdRequests("list .*");
+        CompletableFuture<Response> read = reader.startStoreRead(0);
+        runSeconds(1);
+
+        assertThat(read)
+                .isCompletedWithValueMatching(response -> response.getSnapshot().getVersion() == LONG_LOG_COMMIT_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 2"})
+    void readerOfLongStreamFindsLaterLoss(boolean isRecordHeld, int lostCount, int delaySeconds) {
+        first.holdCheckpoints();
+        commitBlocks(LONG_LOG_COMMIT_COUNT);
+        runSeconds(1);
+        replicatedKeys.addAll(listSegmentKeys());
+        awaitVersion(reader.startStoreRead(0));
+        if (isRecordHeld) {
+            first.connection.holdRequests(CHECKPOINT_AND_RECORD_WRITES);
+        }
+        commitBlocks(lostCount);
+        loseObjects(listUnreplicatedKeys());
+        commitBlocks(1);
+        runSeconds(delaySeconds);
 
         assertReadIsRefused();
     }

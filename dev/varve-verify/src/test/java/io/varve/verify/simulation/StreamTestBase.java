@@ -31,7 +31,9 @@ import io.varve.testkit.StoreConnection;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /** Two shards in any number of processes, without placement, so that a test decides every takeover. */
@@ -79,7 +81,14 @@ abstract class StreamTestBase implements Scenario {
     }
 
     List<String> listSegmentKeys() {
-        return objects.list(StreamLayout.SLOT_PREFIX, null).join().entries().stream()
+        return Stream.iterate(
+                        objects.list(StreamLayout.SLOT_PREFIX, null).join(),
+                        Objects::nonNull,
+                        page -> page.continuation() == null
+                                ? null
+                                : objects.list(StreamLayout.SLOT_PREFIX, page.continuation())
+                                        .join())
+                .flatMap(page -> page.entries().stream())
                 .filter(entry -> entry.size() > ObjectFormat.TRAILER_BYTES)
                 .map(ListPage.Entry::key)
                 .toList();
