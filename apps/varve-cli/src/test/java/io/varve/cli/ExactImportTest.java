@@ -392,9 +392,9 @@ class ExactImportTest extends TableCommandTestBase {
     }
 
     @Test
-    @ExpectedToFail("DuckDB prints twice the value")
     void castOfPowerOfTwoToTextKeepsItsValue() {
-        assertThat(queryRows("SELECT pow(2, 81)::VARCHAR::DOUBLE = pow(2, 81)")).isEqualTo("[[true]]");
+        assertThat(queryRows("SELECT bool_and(pow(2, range)::VARCHAR::DOUBLE = pow(2, range)) FROM range(-1074, 1024)"))
+                .isEqualTo("[[true]]");
     }
 
     @ParameterizedTest

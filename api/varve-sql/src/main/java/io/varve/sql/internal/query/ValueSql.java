@@ -39,17 +39,7 @@ public record ValueSql(String sql, ColumnType type) {
 
     /** Returns the text that an import converts back to the value. SQL text would omit the tag of a union. */
     public String formatText() {
-        return type.containsType(part -> part.getKind() == Kind.UNION) ? formatJson() : formatSqlText();
-    }
-
-    /** Like a cast to VARCHAR, which in DuckDB prints three powers of two with other digits. The value must have no union. */
-    private String formatSqlText() {
-        return replaceParts(
-                        ColumnType.DOUBLE::equals,
-                        part ->
-                                "(CASE WHEN abs(%1$s) IN (pow(2, 81), pow(2, 91), pow(2, 807)) THEN replace(to_json(%1$s), 'e', 'e+') ELSE %1$s::VARCHAR END)"
-                                        .formatted(part.sql))
-                + "::VARCHAR";
+        return type.containsType(part -> part.getKind() == Kind.UNION) ? formatJson() : sql + "::VARCHAR";
     }
 
     /** Returns JSON text, or null for null. DuckDB's {@code to_json} passes floats and the numbers in JSON through doubles. */
