@@ -8,14 +8,16 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class GetSnapshot(_message.Message):
-    __slots__ = ("version", "as_of_time_ms", "tag")
+    __slots__ = ("version", "as_of_time_ms", "tag", "as_of_age_ms")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     AS_OF_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     version: int
     as_of_time_ms: int
     tag: str
-    def __init__(self, version: _Optional[int] = ..., as_of_time_ms: _Optional[int] = ..., tag: _Optional[str] = ...) -> None: ...
+    as_of_age_ms: int
+    def __init__(self, version: _Optional[int] = ..., as_of_time_ms: _Optional[int] = ..., tag: _Optional[str] = ..., as_of_age_ms: _Optional[int] = ...) -> None: ...
 
 class SnapshotDescriptor(_message.Message):
     __slots__ = ("version", "commit_time_ms")

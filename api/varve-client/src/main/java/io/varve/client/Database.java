@@ -3,6 +3,7 @@ package io.varve.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
+import com.google.common.primitives.UnsignedInts;
 import io.varve.client.internal.call.RunOrigin;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateTag;
@@ -170,6 +171,22 @@ public final class Database {
     public Snapshot getSnapshot(Instant time) {
         return startGetSnapshot(GetSnapshot.newBuilder().setAsOfTimeMs(time.toEpochMilli()))
                 .awaitResult();
+    }
+
+    /**
+     * Returns the version that was the latest {@code age} before the leader's time, whatever this host's clock shows. Without a
+     * leader, it returns the latest version.
+     */
+    public Snapshot getSnapshotByAge(Duration age) {
+        return startGetSnapshot(selectByAge(age)).awaitResult();
+    }
+
+    public CompletableFuture<Snapshot> getSnapshotByAgeAsync(Duration age) {
+        return startGetSnapshot(selectByAge(age)).toFuture();
+    }
+
+    private static GetSnapshot.Builder selectByAge(Duration age) {
+        return GetSnapshot.newBuilder().setAsOfAgeMs(UnsignedInts.checkedCast(age.toMillis()));
     }
 
     /** Returns the version that {@code tag} names, or throws {@link NotFoundException}. */

@@ -16,6 +16,7 @@ import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
+import io.varve.engine.state.WallTime;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Manifest;
@@ -45,6 +46,8 @@ public final class Versions {
         SnapshotDescriptor.Builder snapshot = switch (selector.getSelectorCase()) {
             case VERSION -> describeSnapshot(getHeader(query, name, selector.getVersion()));
             case AS_OF_TIME_MS -> describeSnapshot(findByTime(query, name, selector.getAsOfTimeMs()));
+            case AS_OF_AGE_MS ->
+                describeSnapshot(findByAge(query, name, Integer.toUnsignedLong(selector.getAsOfAgeMs())));
             case TAG ->
                 describeSnapshot(getHeader(
                         query,
@@ -99,6 +102,14 @@ public final class Versions {
         query.requireLatest();
         query.requirePosition(database.getLogPosition());
         return database;
+    }
+
+    private static ManifestHeader findByAge(Query query, String name, long ageMillis) {
+        DatabaseEntry head = getHead(query, name);
+        WallTime now = query.getWallTime();
+        return now == null || now.millis() < head.getCommitTimeMs()
+                ? getHeader(query, name, head.getVersion())
+                : findByTime(query, name, now.millis() - ageMillis);
     }
 
     private static ManifestHeader findByTime(Query query, String name, long timeMillis) {

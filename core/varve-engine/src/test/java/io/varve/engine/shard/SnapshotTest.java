@@ -138,6 +138,20 @@ class SnapshotTest {
                 .containsExactly(5L, 4L);
     }
 
+    @Test
+    void selectsVersionByAge() {
+        leader.execute(fixture.newCommit());
+        fixture.environment.runFor(Duration.ofSeconds(10));
+        leader.execute(fixture.newCommit());
+
+        assertThat(Stream.of(0, 5000)
+                        .map(ageMillis -> leader.execute(fixture.newRequest()
+                                        .setGetSnapshot(GetSnapshot.newBuilder().setAsOfAgeMs(ageMillis)))
+                                .getSnapshot()
+                                .getVersion()))
+                .containsExactly(2L, 1L);
+    }
+
     private long findVersionAsOf(long timeMillis) {
         return leader.execute(fixture.newRequest()
                         .setGetSnapshot(GetSnapshot.newBuilder().setAsOfTimeMs(timeMillis)))
