@@ -2,6 +2,7 @@ package io.varve.engine.stream;
 
 import io.varve.engine.store.StoreClient;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps the durable slot (S14) and the trim position in the record of a process's own stream current, with one swap at a
@@ -19,12 +20,14 @@ final class RecordPublisher {
     private final StoreClient store;
     private final StreamWriter writer;
 
+    private final BooleanSupplier hasLegacyPeer;
     private StreamRecord record;
     private long trimSlot;
     private long lastSwapNanos;
     private boolean isPublishing;
 
-    RecordPublisher(StoreClient store, StreamWriter writer, StreamRecord record) {
+    RecordPublisher(StoreClient store, StreamWriter writer, StreamRecord record, BooleanSupplier hasLegacyPeer) {
+        this.hasLegacyPeer = hasLegacyPeer;
         this.store = store;
         this.writer = writer;
         this.record = record;
@@ -43,7 +46,9 @@ final class RecordPublisher {
 
     void publishProgress() {
         long durableSlot = writer.getDurableSlot();
-        if (isPublishing || (trimSlot == record.trimSlot() && durableSlot == record.durableSlot())) {
+        // Release 0.3.0 keeps a record's token until the trim position rises, so it could never publish the end.
+        boolean isDurableSlotDue = durableSlot != record.durableSlot() && !hasLegacyPeer.getAsBoolean();
+        if (isPublishing || (trimSlot == record.trimSlot() && !isDurableSlotDue)) {
             return;
         }
         isPublishing = true;

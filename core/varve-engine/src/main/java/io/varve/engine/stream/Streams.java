@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Streams {
     private final StreamCollector collector;
     private final RedundancyMonitor redundancy;
     private volatile boolean endsStreamAtShutdown;
+    private volatile BooleanSupplier hasLegacyPeer = () -> false;
 
     // Confined to the readers' event loop.
     private final SegmentCache cache;
@@ -41,7 +43,8 @@ public final class Streams {
                 options,
                 roots,
                 this::recordZoneFailure,
-                this::sealOwnStream);
+                this::sealOwnStream,
+                () -> hasLegacyPeer.getAsBoolean());
         this.readerStore = store.newChild(store.getEnvironment().newPriorityEventLoop());
         this.options = options;
         // A backup or fsck walks the logs of all shards, and so needs every retained segment once for each.
@@ -60,6 +63,11 @@ public final class Streams {
         return writer.thenCompose(opened -> writerFactory
                 .checkWriter(opened)
                 .thenCompose(isUsable -> isUsable ? CompletableFuture.completedFuture(opened) : openWriter()));
+    }
+
+    /** {@code hasLegacyPeer} tells on any thread whether a node of release 0.3.0 or earlier may seal this process's stream (S14). */
+    public void setLegacyPeerCheck(BooleanSupplier hasLegacyPeer) {
+        this.hasLegacyPeer = hasLegacyPeer;
     }
 
     /** Tells {@link #shutDown} that a root will keep naming this process's stream. */
