@@ -57,7 +57,8 @@ final class CommitTimes {
 
     /** Like {@link #findVersion}, but every clock that was read at the commit showed at most {@code timeMillis} (R15). */
     static long findVersionByAllClocks(IndexView view, String name, DatabaseEntry head, long timeMillis) {
-        Predicate<ManifestHeader> isOld = header -> getMaxTimeMillis(header) <= timeMillis;
+        Predicate<ManifestHeader> isOld = header -> getMaxTimeMillis(header) <= timeMillis
+                && LogDelays.findTakeoverTime(view, header.getLogPosition()) <= timeMillis;
         long low = Retention.getHorizon(head) - 1;
         long version = findVersion(view, name, head, timeMillis);
         return version == low || isOld.test(Versions.readHeader(view, name, version))

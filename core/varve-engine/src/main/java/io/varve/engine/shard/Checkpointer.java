@@ -124,6 +124,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
         nextCheckpoint = new CompletableFuture<>();
         isRequested = false;
         LogWriter writer = epoch.getWriter();
+        epoch.saveDurablePosition();
         epoch.getPacker().closePack();
         long position = writer.getAppendedPosition();
         long slot = writer.startCheckpoint();

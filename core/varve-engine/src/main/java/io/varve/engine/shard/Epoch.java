@@ -52,8 +52,6 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Epoch.class);
 
-    private static final long MAX_RELEASED_CLOCK_LAG_MILLIS = 1000;
-
     private final EpochId id;
     private final ShardLog log;
     private final Index index;
@@ -61,6 +59,9 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final ShardClock clock;
     private final WallClock wallClock;
     private final DelayRecorder delays = new DelayRecorder();
+    private final DurabilityRecorder durability;
+    private final ReadLease readLease;
+    private final CompletableFuture<Void> previousLeasesEnded;
     private final Packer packer;
     private final CheckpointTimer checkpointTimer;
     private final ShardLoop eventLoop;
@@ -73,12 +74,13 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private @Nullable LeadershipLostException stopCause;
 
     private boolean hasEnded;
+    private CompletableFuture<Void> leaseRenewal = CompletableFuture.completedFuture(null);
 
     Epoch(
             ShardLog shardLog,
             ShardLoop eventLoop,
             EpochStart start,
-            ShardClock.SavedTime savedTime,
+            SavedCounters saved,
             EngineOptions options,
             Listener listener) {
         this.id = start.root().epoch();
@@ -87,14 +89,25 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.checkpointTimer = new CheckpointTimer(log.store().getEnvironment());
         this.index = start.index();
         this.listener = listener;
-        this.savedClockMillis = savedTime.timeMillis();
-        this.savedStoppedMillis = savedTime.stoppedMillis();
+        this.savedClockMillis = saved.time().timeMillis();
+        this.savedStoppedMillis = saved.time().stoppedMillis();
         this.stepBytes = options.index().getStepBytes();
         this.writer = new LogWriter(start.stream(), log.shard(), id.number(), start.position(), eventLoop, this);
         // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
         this.packer = new Packer(shardLog, writer, index, start.blocks());
-        this.clock = new ShardClock(log.store().getEnvironment(), savedTime, writer::getOldestWriteNanos);
+        this.clock = new ShardClock(log.store().getEnvironment(), saved.time(), writer::getOldestWriteNanos);
         this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
+        this.durability = new DurabilityRecorder(
+                start, saved, wallClock.readTime(OptionalLong.empty()).getMaxMillis());
+        this.readLease = new ReadLease(log.store().getEnvironment(), ReadLease.LEADER_DURATION_NANOS);
+        readLease.recordProof(start.takeoverStart());
+        this.previousLeasesEnded = ReadLease.awaitExpiry(eventLoop, ReadLease.LEADER_DURATION_NANOS);
+        // Only removals wait for this read. If it fails, the timer applies.
+        index.read(ShardCounter.RELEASED_EPOCH::get).thenAccept(releasedEpoch -> {
+            if (releasedEpoch == id.number() - 1) {
+                previousLeasesEnded.complete(null);
+            }
+        });
     }
 
     @Override
@@ -138,12 +151,23 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     Query newQuery(IndexView view, OptionalLong clientTimeMillis, byte @Nullable [] resumeKey) {
-        Query query = new Query(view, clock.getTimeMillis(), wallClock.readTime(clientTimeMillis), resumeKey);
-        // A successor may have removed even a given version meanwhile.
-        if (clock.wasPausedRecently()) {
-            query.requireLatest();
+        return new Query(view, clock.getTimeMillis(), wallClock.readTime(clientTimeMillis), resumeKey);
+    }
+
+    /** Returns whether no successor can have removed a version yet (R34), and renews the lease for the next reads. */
+    boolean useReadLease() {
+        if (readLease.hasExpired()) {
+            return false;
         }
-        return query;
+        if (readLease.needsRenewal() && leaseRenewal.isDone()) {
+            leaseRenewal = confirmLeadership();
+        }
+        return true;
+    }
+
+    /** Waits until no earlier leader serves a version without a proof of leadership (R34). */
+    CompletableFuture<Void> awaitPreviousLeases() {
+        return previousLeasesEnded;
     }
 
     void applyDecision(Decision decision) {
@@ -193,6 +217,18 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         }
     }
 
+    /** Keeps a successor from dating the last commits of an idle shard by its takeover. */
+    void saveDurablePosition() {
+        if (durability.hasUnsavedCommit(writer.getDurablePosition())) {
+            saveClock();
+        }
+    }
+
+    /** Declares that the last decision may have made a version. */
+    void recordCommit() {
+        durability.recordCommit(writer.getAppendedPosition());
+    }
+
     /** Returns how far a successor would set the clock back. */
     long getUnsavedClockMillis() {
         return clock.getTimeMillis() - savedClockMillis;
@@ -208,17 +244,23 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         if (stopCause != null) {
             return CompletableFuture.failedFuture(stopCause);
         }
+        ReadLease.Timestamp proofStart = readLease.readClocks();
         return writer.confirmLeadership().thenAccept(isLeader -> {
             if (!isLeader) {
                 throw newLossException("it may have a successor");
             }
+            readLease.recordProof(proofStart);
         });
     }
 
     /** Appends the last decision (S3). The future completes when it is durable. */
     CompletableFuture<Void> release() {
-        if (getUnsavedClockMillis() >= MAX_RELEASED_CLOCK_LAG_MILLIS) {
-            saveClock();
+        if (isActive()) {
+            WriteBatch batch = new WriteBatch();
+            if (previousLeasesEnded.isDone()) {
+                ShardCounter.RELEASED_EPOCH.set(batch, id.number());
+            }
+            applyBatch(batch, clock.getTimeMillis(), StreamChannel.InlineBlocks.NONE);
         }
         stopCause = newLossException("the shard is handed over");
         packer.closePack();
@@ -247,8 +289,16 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         return end(activity + " failed: " + error);
     }
 
+    /** Appends the records from which an expiry by age learns when the latest commits became visible (R15). */
+    void prepareExpiry() {
+        if (durability.hasUnsavedTakeover()) {
+            saveClock();
+        }
+        recordDelay();
+    }
+
     /** Appends a record if a decision is waiting long for the log, or has just done so. */
-    void recordDelay() {
+    private void recordDelay() {
         WriteBatch batch =
                 delays.pollRecords(writer.getDurablePosition(), getEnvironment().nanoTime());
         if (batch != null && isActive()) {
@@ -303,6 +353,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             savedStoppedMillis = clock.getStoppedMillis();
             ShardCounter.STOPPED_TIME.set(batch, savedStoppedMillis);
         }
+        durability.addRecords(batch, writer.getDurablePosition());
         index.applyBatch(batch);
         writer.appendDecision(batch.toRecords(), blocks);
     }

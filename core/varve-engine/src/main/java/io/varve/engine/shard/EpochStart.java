@@ -10,5 +10,12 @@ import io.varve.engine.stream.StreamWriter;
  *
  * @param root the confirmed root that names the epoch
  * @param position the log position of {@code index}
+ * @param takeoverStart a time before the swap of {@code root}
  */
-record EpochStart(Root root, long position, Index index, UnsettledBlocks blocks, StreamWriter stream) {}
+record EpochStart(
+        Root root,
+        long position,
+        Index index,
+        UnsettledBlocks blocks,
+        StreamWriter stream,
+        ReadLease.Timestamp takeoverStart) {}

@@ -91,8 +91,15 @@ final class Leader {
     /** Runs the first turn of {@code work}. */
     void executeRequest(LeaderWork work) {
         Request request = work.request;
-        if (request.hasExpireVersions()) {
-            epoch.recordDelay();
+        if (Requests.isRemoval(request)) {
+            CompletableFuture<Void> leasesEnded = epoch.awaitPreviousLeases();
+            if (!leasesEnded.isDone()) {
+                leasesEnded.thenRunAsync(() -> executeRequest(work), work);
+                return;
+            }
+        }
+        if (request.hasExpireVersions() || request.getEstimateRelease().hasExpiry()) {
+            epoch.prepareExpiry();
         }
         deferExpiries(work);
         linkBudget.updateSaturation();
@@ -266,13 +273,22 @@ final class Leader {
         if (request.hasBeginTransaction()) {
             transactionLimit.recordBegin(request.getDatabase());
         }
+        if (response.hasReceipt() && !response.getReplayed()) {
+            epoch.recordCommit();
+        }
         work.timer.recordDecision(epoch.getEnvironment().nanoTime());
         readCounter.recordResponse(request, response);
         commitStepper.releaseDatabase(work);
         watchers.notifyWaiters(request.getDatabase());
         // A durable record proves leadership. An answer without one, such as a replay, needs a read of the stream
         // record.
-        return releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());
+        CompletableFuture<Response> released =
+                releaseResponse(response, Long.MAX_VALUE, decision.getBatch().isEmpty());
+        // R34: a standby that has missed the removal still serves its versions.
+        return Requests.isRemoval(request) && response.hasReceipt()
+                ? released.thenCompose(result -> ReadLease.awaitExpiry(eventLoop, ReadLease.STANDBY_DURATION_NANOS)
+                        .thenApply(ignored -> result))
+                : released;
     }
 
     private CompletableFuture<Response> answerQuery(IndexView view, LeaderWork work) {
@@ -292,7 +308,9 @@ final class Leader {
         }
         readCounter.recordResponse(work.request, response);
         CompletableFuture<Response> released = releaseResponse(
-                readCounter.addUnsavedCounts(response), query.getRequiredPosition(), query.requiresLatest());
+                readCounter.addUnsavedCounts(response),
+                query.getRequiredPosition(),
+                query.requiresLatest() || (query.readsVersion() && !epoch.useReadLease()));
         return reservation == null ? released : released.whenComplete((result, error) -> reservation.release());
     }
 

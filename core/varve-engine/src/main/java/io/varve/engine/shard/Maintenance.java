@@ -96,8 +96,9 @@ final class Maintenance {
         repeatTask("release", options.sweepInterval(), () -> {
             // It can take hours, so the release does not wait for it.
             runTask("usage migration", databaseTasks::countOldBlocks);
-            epoch.recordDelay();
-            return runTask("expiry by policy", databaseTasks::expireByPolicies)
+            return epoch.awaitPreviousLeases()
+                    .thenRun(epoch::prepareExpiry)
+                    .thenCompose(ignored -> runTask("expiry by policy", databaseTasks::expireByPolicies))
                     .thenCompose(ignored -> releaser.runRound());
         });
         // The first round is early, so that leaders with short epochs still reclaim.

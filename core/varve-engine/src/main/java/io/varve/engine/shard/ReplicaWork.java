@@ -20,12 +20,20 @@ final class ReplicaWork extends RequestWork {
     private record Answer(Query query, Response response) {}
 
     private final EventLoop eventLoop;
+    private final ReadLease lease;
     private final boolean trustsStandby;
 
-    /** With {@code trustsStandby}, a current standby answers for a given version without reading the log's end. */
-    ReplicaWork(AdmissionQueue queue, ShardRole role, Request request, EventLoop eventLoop, boolean trustsStandby) {
+    /** With {@code trustsStandby}, a standby answers for a given version without reading the log's end, during {@code lease}. */
+    ReplicaWork(
+            AdmissionQueue queue,
+            ShardRole role,
+            Request request,
+            EventLoop eventLoop,
+            ReadLease lease,
+            boolean trustsStandby) {
         super(queue, role, request);
         this.eventLoop = eventLoop;
+        this.lease = lease;
         this.trustsStandby = trustsStandby;
     }
 
@@ -36,7 +44,7 @@ final class ReplicaWork extends RequestWork {
 
     @Override
     void start() {
-        if (!trustsStandby || !role.useReplica().isStreaming()) {
+        if (!trustsStandby || lease.hasExpired() || !role.useReplica().isStreaming()) {
             readFromStore();
             return;
         }
@@ -54,7 +62,13 @@ final class ReplicaWork extends RequestWork {
     }
 
     private void readFromStore() {
-        role.useReplica().readLatest(view -> answerQuery(view, null)).whenComplete(this::continueOrReply);
+        ReadLease.Timestamp proofStart = lease.readClocks();
+        role.useReplica().readLatest(view -> answerQuery(view, null)).whenComplete((answer, error) -> {
+            if (error == null) {
+                lease.recordProof(proofStart);
+            }
+            continueOrReply(answer, error);
+        });
     }
 
     private Answer answerQuery(IndexView view, byte @Nullable [] resumeKey) {

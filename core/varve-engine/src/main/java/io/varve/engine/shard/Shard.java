@@ -56,6 +56,7 @@ public final class Shard {
     private final ShardRole role = new Role();
     private final ShardLog log;
     private final LogReplica replica;
+    private final ReadLease standbyLease;
 
     private volatile LeadershipState state = new LeadershipState.Following();
     private volatile boolean isLastLeader;
@@ -70,6 +71,7 @@ public final class Shard {
         this.updateBatcher = new UpdateBatcher(eventLoop, context.store().getEnvironment()::nanoTime, listener);
         this.queue = new AdmissionQueue(context.store().getEnvironment(), eventLoop, 1);
         this.log = new ShardLog(context.store().newChild(eventLoop), shard);
+        this.standbyLease = new ReadLease(context.store().getEnvironment(), ReadLease.STANDBY_DURATION_NANOS);
         this.replica = new LogReplica(log, context.streams(), context.indexCache(), context.memoryPool());
         context.memoryPool()
                 .getQueue(MemoryPool.Stage.REPLICAS)
@@ -102,7 +104,7 @@ public final class Shard {
         return readFromReplica(request, /* trustsStandby= */ false);
     }
 
-    /** Like {@link #readFromStore}, but a current standby answers for a given version at once, as a leader does. */
+    /** Like {@link #readFromStore}, but a standby with a {@link ReadLease} answers for a given version at once. */
     public CompletableFuture<Response> readAsStandby(Request request) {
         return readFromReplica(request, /* trustsStandby= */ true);
     }
@@ -112,7 +114,7 @@ public final class Shard {
         return replica.getMemory().isBlockingReplays()
                 ? CompletableFuture.completedFuture(Failures.newOverloadResponse(
                         "Other shards wait for the memory that the log of shard " + log.shard() + " occupies"))
-                : new ReplicaWork(queue, role, request, eventLoop, trustsStandby).submit();
+                : new ReplicaWork(queue, role, request, eventLoop, standbyLease, trustsStandby).submit();
     }
 
     private void evictReplica() {
@@ -268,6 +270,7 @@ public final class Shard {
     private CompletableFuture<Leadership> startTakeover(
             long suspectedEpoch, Function<Takeover, CompletableFuture<Optional<StreamWriter>>> runner) {
         ShardLog takeoverLog = log.newChild();
+        ReadLease.Timestamp startTime = standbyLease.readClocks();
         CompletableFuture<Optional<StreamWriter>> attempt = runner.apply(new Takeover(
                         takeoverLog,
                         replica,
@@ -280,8 +283,8 @@ public final class Shard {
         CompletableFuture<Leadership> result = new CompletableFuture<>();
         state = new LeadershipState.TakingOver(result);
         Futures.propagateResult(
-                attempt.thenCompose(stream ->
-                                stream.map(this::startLeader).orElseGet(() -> CompletableFuture.completedFuture(null)))
+                attempt.thenCompose(stream -> stream.map(writer -> startLeader(writer, startTime))
+                                .orElseGet(() -> CompletableFuture.completedFuture(null)))
                         .thenApply(ignored -> describeLeadership(replica.getRoot()))
                         .whenComplete((leadership, error) -> {
                             takeoverLog.store().close();
@@ -294,7 +297,7 @@ public final class Shard {
         return result;
     }
 
-    private CompletableFuture<Void> startLeader(StreamWriter stream) {
+    private CompletableFuture<Void> startLeader(StreamWriter stream, ReadLease.Timestamp takeoverStart) {
         Root root = replica.getRoot();
         List<LegacyWalk.Seal> seals = replica.getLegacySeals();
         EpochStart start = new EpochStart(
@@ -302,22 +305,23 @@ public final class Shard {
                 replica.getEndPosition(),
                 replica.takeIndex(),
                 replica.getUnsettledBlocks().copy(),
-                stream);
+                stream,
+                takeoverStart);
         start.index().warmCache();
         if (log.shard() == 0) {
             context.streams().scheduleFullCollection();
         }
         return start.index()
-                .read(ShardClock.SavedTime::read)
-                .whenComplete((savedTime, error) -> {
+                .read(SavedCounters::readCounters)
+                .whenComplete((saved, error) -> {
                     // Without a release, each attempt on a shard with a damaged index would seal the stream of all
                     // others.
                     if (error != null) {
                         stream.releaseUnusedEpoch(log.shard(), root.epoch().number(), start.position());
                     }
                 })
-                .thenAccept(savedTime -> {
-                    Epoch epoch = new Epoch(log, eventLoop, start, savedTime, context.options(), new EpochListener());
+                .thenAccept(saved -> {
+                    Epoch epoch = new Epoch(log, eventLoop, start, saved, context.options(), new EpochListener());
                     epoch.recordSeals(seals);
                     state = new LeadershipState.Leading(new Leader(epoch, root, context));
                     LOGGER.info(

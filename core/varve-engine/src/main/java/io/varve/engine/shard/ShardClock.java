@@ -21,14 +21,10 @@ final class ShardClock {
     /** Covers the time that a client needs to find the leader again. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
-    /** In a shorter pause, a successor can hardly have taken over and removed data. */
-    private static final long LONG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private final Environment environment;
     private final Supplier<OptionalLong> oldestWriteNanos;
     private long timeNanos;
     private long graceEndNanos;
-    private long pauseRecoveryEndNanos;
     private long lastAdvanceNanos;
     private long lastProgressNanos;
 
@@ -70,12 +66,6 @@ final class ShardClock {
         return timeNanos < graceEndNanos ? GRACE_PERIOD.toMillis() : 0;
     }
 
-    /** Returns whether the process has just resumed from a long pause. */
-    boolean wasPausedRecently() {
-        advanceTime();
-        return timeNanos < pauseRecoveryEndNanos;
-    }
-
     void recordWriteProgress() {
         advanceTime();
         lastProgressNanos = lastAdvanceNanos;
@@ -85,9 +75,6 @@ final class ShardClock {
         long nowNanos = environment.nanoTime();
         long gapNanos = nowNanos - lastAdvanceNanos;
         lastAdvanceNanos = nowNanos;
-        if (gapNanos > LONG_PAUSE_NANOS) {
-            pauseRecoveryEndNanos = timeNanos + GRACE_PERIOD.toNanos();
-        }
         boolean isStalled = nowNanos - lastProgressNanos > MAX_GAP_NANOS
                 && nowNanos - oldestWriteNanos.get().orElse(nowNanos) > MAX_GAP_NANOS;
         // A pause counts a little, so that time still passes on an event loop that is always late.

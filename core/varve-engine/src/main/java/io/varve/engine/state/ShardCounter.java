@@ -21,6 +21,10 @@ public enum ShardCounter {
     ERASURE_START_POSITION(6),
     /** The highest value in {@link RestoreTimes}, so that a later request needs one lookup. */
     RESTORE_HORIZON(7),
+    /** The durable log position at the last decision. The delay of each decision up to it is recorded (R15). */
+    DURABLE_POSITION(9),
+    /** The last epoch that was released after the read leases of all earlier epochs had ended (R34). */
+    RELEASED_EPOCH(10),
     /** The checkpoint of the last pass that repacked all earlier segments. */
     REPACKED_POSITION(16),
     /** The milliseconds for which the shard clock has stood still under a leader. */

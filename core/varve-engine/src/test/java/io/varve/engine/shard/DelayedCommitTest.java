@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Version 1 stays the latest while the commit of version 2 waits 25 s for the log. */
 class DelayedCommitTest {
@@ -47,7 +46,6 @@ class DelayedCommitTest {
     }
 
     @Test
-    @ExpectedToFail("Nothing records when the last segment of a failed leader arrived")
     void successorKnowsOfTheDelay() {
         LogExtent extent = fixture.readRoot().extents().get(0);
         // The commit is in one of the first two slots after the checkpoint.
@@ -57,7 +55,31 @@ class DelayedCommitTest {
         leader.connection.holdRequests(".*");
         runSeconds(1);
 
+        TestNode successor = fixture.startLeader();
+        assertThat(awaitHorizon(startExpiry(successor))).isEqualTo(1);
+
+        runSeconds(25);
+        assertThat(awaitHorizon(startExpiry(fixture.startLeader()))).isEqualTo(2);
+    }
+
+    @Test
+    void successorKnowsOfTheDelayOfAHandover() {
+        CompletableFuture<?> handover = leader.shard.stepDown();
+        runSeconds(25);
+        leader.connection.releaseRequests();
+        fixture.environment.await(handover);
+
         assertThat(awaitHorizon(startExpiry(fixture.startLeader()))).isEqualTo(1);
+    }
+
+    @Test
+    void failoverOfIdleShardDoesNotPostponeExpiry() {
+        leader.connection.releaseRequests();
+        runSeconds(600);
+        leader.execute(fixture.newCommit("three"));
+        runSeconds(40);
+
+        assertThat(awaitHorizon(startExpiry(fixture.startLeader()))).isEqualTo(3);
     }
 
     private CompletableFuture<Response> startExpiry(TestNode node) {

@@ -24,6 +24,7 @@ public final class MutationDetector {
             JobOutcomeTest.class,
             FinalOutcomeTest.class,
             DelayedRemovalTest.class,
+            ReadLeaseTest.class,
             RetentionScenarioTest.class);
 
     private MutationDetector() {}

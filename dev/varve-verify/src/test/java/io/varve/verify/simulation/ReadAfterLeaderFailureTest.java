@@ -28,7 +28,6 @@ final class ReadAfterLeaderFailureTest extends StreamTestBase {
     }
 
     @Test
-    @ExpectedToFail("Except after a long pause, a read of a given version needs no proof of leadership")
     void leaderThatWasJustDeposedServesNoVersionOfDroppedDatabase() {
         assertDropIsVisibleAfterPause(0);
     }
