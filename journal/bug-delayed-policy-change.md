@@ -1,19 +1,32 @@
-# A delayed policy change overwrites a later one
+# A delayed policy change overwrote a later one
 
-Found by an independent test of the operator's tools, as a lead. **It is open.**
+Found by an independent test of the operator's tools, as a lead.
 
 ## Symptom
 
-A request for a retention of 1 s arrives after a later one for 30 days was acknowledged. The retention is then 1 s. This was reproduced on one shard in virtual time, and not on real processes.
+A request for a retention of 1 s arrived after a later one for 30 days was acknowledged. The retention was then 1 s. This was reproduced on one shard in virtual time, and not on real processes.
 
 ## Cause
 
-`Policies.setPolicy` applies changes in arrival order. R19 covers only drops, expiries and tag deletions.
+`Policies.setPolicy` applied changes in arrival order. R19 covered only drops, expiries and tag deletions.
 
 ## Fix
 
-None was tried. A `resolve` of the first request prevents it.
+The new rule R33. A change carries a log position, and each setting records the position of its last change, also after a removal. The argument: a call reads its position before it
+ends, so every change that begins after that end has a higher one. A deposed leader reports a lower position, which can only cause a refusal without effect. A request without a position
+has the time in its id, as in R19.
 
-## Test
+The record is for each setting, and an equal value passes, so that workers that all set one policy at their start do not fail each other.
 
-`DelayedPolicyTest.delayedChangeDoesNotOverwriteLaterOne` is expected to fail.
+## The other mutations
+
+A delayed commit, restore, database creation or tag creation can also apply after a later call. None of them removes a version, so each can be reverted, and commits and restores have
+preconditions. They are unchanged. Transaction steps have their sequence numbers, and the pages of a restore their indexes.
+
+## Tests
+
+`DelayedPolicyTest`, `PrefixPolicyOutcomeTest.changeCarriesLogPosition`, and a rule mutation that `DelayedRemovalTest` detects.
+
+## Cost
+
+One more round trip for each change, and up to four index entries for each policy that ever existed. Of two concurrent changes to different values, one can be refused.
