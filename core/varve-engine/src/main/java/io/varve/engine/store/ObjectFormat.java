@@ -33,6 +33,12 @@ public record ObjectFormat(long clusterId) {
 
     /** Returns the object whose body is the concatenation of {@code body}. */
     public ByteBuffer encodeObject(String key, ObjectType type, List<ByteString> body, ByteString footer) {
+        return encodeObject(key, type, body, footer, FORMAT_VERSION);
+    }
+
+    /** Like the other overload, for an object whose content the earlier {@code formatVersion} has too. */
+    public ByteBuffer encodeObject(
+            String key, ObjectType type, List<ByteString> body, ByteString footer, int formatVersion) {
         checkArgument(footer.size() <= MAX_FOOTER_BYTES, "Footer of '%s' has %s bytes", key, footer.size());
         int bodySize = 0;
         for (ByteString part : body) {
@@ -43,7 +49,7 @@ public record ObjectFormat(long clusterId) {
         footer.copyTo(object);
         object.putInt(0).putInt(footer.size()).putLong(clusterId);
         object.putShort((short) type.code)
-                .putShort((short) FORMAT_VERSION)
+                .putShort((short) formatVersion)
                 .putInt(MAGIC)
                 .flip();
         ByteBuffer trailer = sliceTrailer(key, object);

@@ -156,8 +156,8 @@ final class NodeDirectory {
                 .allMatch(observation -> observation != null && (observation.isExpired || observation.isUnchanged));
     }
 
-    /** Release 0.1.0 cannot read this node's record. That its own record changes is the only evidence of a shared store. */
-    private void admitIfFormatVersion1(NodeDescriptor node) {
+    /** R17: a node of release 0.1.0 must find this node's record too, and reads only format version 1. */
+    private void matchFormatVersion(NodeDescriptor node) {
         String key = Heartbeat.KEY_PREFIX + node.getId();
         loop.awaitResult(
                 "read the format version of " + key,
@@ -169,7 +169,7 @@ final class NodeDirectory {
                         .thenApply(version -> version.orElse(0)),
                 version -> {
                     if (version.orElse(0) == 1) {
-                        view.mergeMember(Member.newBuilder().setNode(node).build());
+                        heartbeat.useFormatVersion1();
                     }
                 });
     }
@@ -178,7 +178,7 @@ final class NodeDirectory {
         if (record.isPresent() && record.get().getSequence() != observation.sequence) {
             observation.hasChanged |= observation.sequence != 0;
             if (observation.hasChanged && unverifiedIds.contains(id)) {
-                admitIfFormatVersion1(record.get().getNode());
+                matchFormatVersion(record.get().getNode());
             }
 
             observation.sequence = record.get().getSequence();

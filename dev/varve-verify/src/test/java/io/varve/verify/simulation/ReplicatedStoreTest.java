@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * R17: a node runs on a replica that keeps receiving the node record of the original. A stub stands for that node of an
@@ -37,9 +36,6 @@ class ReplicatedStoreTest {
     private final ObjectStore replica = fixture.getStore("replica").getObjects();
 
     @Test
-    @ExpectedToFail(
-            value = "A changing record of release 0.1.0 counts as proof of a shared store",
-            withExceptions = AssertionError.class)
     void nodeOnReplicaDoesNotJoinOriginalWithFormatVersion1() {
         verifyNoIntroduction(1);
     }
