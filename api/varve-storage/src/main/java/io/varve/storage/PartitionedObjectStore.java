@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -23,11 +25,15 @@ public final class PartitionedObjectStore implements InspectableStore {
     /** A single server has no marker, so this immutable object identifies it. */
     private static final String CLUSTER_KEY = "cluster";
 
+    private static final long MARKER_DELETION_TIMEOUT_MILLIS = 500;
+
     private final List<ObjectStore> servers;
     private final List<ObjectStore> partitions;
     private final AtomicReference<@Nullable String> clusterToken = new AtomicReference<>();
     private final Precondition verification;
     private final Precondition marking;
+    private final List<ServerMarker> serverMarkers;
+    private final Precondition nodeMarking;
 
     /** Takes ownership of {@code partitions}: closing this store closes them. */
     public PartitionedObjectStore(List<? extends ObjectStore> partitions) {
@@ -47,10 +53,27 @@ public final class PartitionedObjectStore implements InspectableStore {
             marking = new Precondition(layout::markPartitions);
             check = layout::checkServer;
         }
-        this.partitions = IntStream.range(0, servers.size())
-                .<ObjectStore>mapToObj(
-                        index -> new VerifiedServer(servers.get(index), () -> check.apply(index), System::nanoTime))
+        serverMarkers = IntStream.range(0, servers.size())
+                .mapToObj(index ->
+                        new ServerMarker(servers.get(index), key -> getPartitionIndex(key, servers.size()) == index))
                 .toList();
+        nodeMarking = new Precondition(
+                () -> marking.start().thenCompose(ignored -> applyToMarkers(ServerMarker::createIfAbsent)));
+        this.partitions = IntStream.range(0, servers.size())
+                .mapToObj(index -> wrapServer(servers.get(index), serverMarkers.get(index), () -> check.apply(index)))
+                .toList();
+    }
+
+    private static ObjectStore wrapServer(
+            ObjectStore server, ServerMarker marker, Supplier<CompletableFuture<?>> check) {
+        return new VerifiedServer(
+                new MarkedServer(server, marker),
+                () -> CompletableFuture.allOf(check.get(), marker.checkMarker(server)),
+                System::nanoTime);
+    }
+
+    private CompletableFuture<Void> applyToMarkers(Function<ServerMarker, CompletableFuture<Void>> operation) {
+        return CompletableFuture.allOf(serverMarkers.stream().map(operation).toArray(CompletableFuture<?>[]::new));
     }
 
     private static CompletableFuture<Void> checkClusterObject(ObjectStore server, @Nullable String expected) {
@@ -138,7 +161,8 @@ public final class PartitionedObjectStore implements InspectableStore {
 
     private CompletableFuture<WriteResult> runWrite(String key, Supplier<CompletableFuture<WriteResult>> write) {
         StoreKeys.checkKey(key);
-        return marking.runRequest(key, write)
+        return (key.startsWith(MarkedServer.NODE_PREFIX) ? nodeMarking : marking)
+                .runRequest(key, write)
                 .exceptionally(failure ->
                         StorageException.wrapFailure("Write of " + key, failure).toWriteResult());
     }
@@ -221,6 +245,11 @@ public final class PartitionedObjectStore implements InspectableStore {
 
     @Override
     public void close() {
+        // A marker that remains does no harm.
+        applyToMarkers(ServerMarker::deleteMarker)
+                .orTimeout(MARKER_DELETION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> null)
+                .join();
         partitions.forEach(ObjectStore::close);
     }
 

@@ -36,7 +36,7 @@ final class VerifiedServer extends ForwardingObjectStore {
         ReplacedServerException(String key) {
             super(
                     "The object '" + key
-                            + "' has disappeared or changed; the store's server may have started without its data",
+                            + "' has disappeared or changed; the store's server may have lost its data, or have an old copy of it",
                     null,
                     WriteResult.Reason.REFUSED,
                     0);

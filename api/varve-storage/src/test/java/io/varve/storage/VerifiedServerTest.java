@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VerifiedServerTest {
     private final AtomicLong clock = new AtomicLong();
@@ -62,13 +61,5 @@ class VerifiedServerTest {
         assertThat(checks).hasSize(3);
         checks.get(2).complete(false);
         assertThat(writeAfter(1)).isNotDone();
-    }
-
-    @Test
-    @ExpectedToFail(value = "A reply does not identify its server", withExceptions = AssertionError.class)
-    void confirmsNoWriteAfterASwitchWithoutASilence() {
-        CompletableFuture<WriteResult> write = writeAfter(1);
-        checks.forEach(check -> check.complete(false));
-        assertThat(write.getNow(null)).isInstanceOf(WriteResult.Unknown.class);
     }
 }

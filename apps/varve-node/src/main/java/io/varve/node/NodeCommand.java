@@ -190,6 +190,7 @@ public final class NodeCommand implements Callable<Integer> {
                     store, NodeAddresses.resolve(listen, httpListen, advertise), security.buildConfig(), options);
             Runnable shutdown = () -> {
                 server.close();
+                store.close();
                 // The JVM halts when this hook returns.
                 log.close();
                 stopped.countDown();

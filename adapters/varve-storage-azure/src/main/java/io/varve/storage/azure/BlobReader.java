@@ -88,7 +88,7 @@ final class BlobReader {
                         requestTimeout,
                         length)
                 .map(bytes -> {
-                    ErrorPages.checkObjectType(headers.getContentType());
+                    ErrorPages.checkObjectType(headers.getContentType(), ByteBuffer.wrap(bytes));
                     String token = AzureErrors.requireToken(headers.getETag());
                     if (response.getStatusCode() != 206) {
                         return new Part(0, ByteBuffer.wrap(bytes), token, length);

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends signed requests to one bucket. For a directory bucket, it signs them with a session that it keeps renewed. */
 final class BucketClient implements AutoCloseable {
@@ -18,6 +19,7 @@ final class BucketClient implements AutoCloseable {
     private final boolean usesSessions;
     private final CredentialCache identity;
     private final CredentialCache signingCredentials;
+    private final @Nullable ConnectionLease lease;
 
     BucketClient(S3Location location, BucketEndpoint endpoint, CredentialCache identity, Duration requestTimeout) {
         this.requests = new S3Requests(location);
@@ -26,6 +28,17 @@ final class BucketClient implements AutoCloseable {
         this.transport = new HttpTransport(endpoint.url(), requestTimeout);
         this.identity = identity;
         this.signingCredentials = usesSessions ? new CredentialCache(this::createSession, System::nanoTime) : identity;
+        this.lease = null;
+    }
+
+    private BucketClient(BucketClient parent, ConnectionLease lease) {
+        this.requests = parent.requests;
+        this.usesSessions = parent.usesSessions;
+        this.signer = parent.signer;
+        this.transport = parent.transport;
+        this.identity = parent.identity;
+        this.signingCredentials = parent.signingCredentials;
+        this.lease = lease;
     }
 
     /** Sends the request that {@code factory} builds on an event loop, at most once. */
@@ -37,11 +50,16 @@ final class BucketClient implements AutoCloseable {
         return sendRequest(true, factory);
     }
 
+    /** Gives {@code steps} a client whose consecutive requests use one connection. */
+    <T> CompletableFuture<T> leaseConnection(Function<BucketClient, CompletableFuture<T>> steps) {
+        return transport.leaseConnection(newLease -> steps.apply(new BucketClient(this, newLease)));
+    }
+
     private CompletableFuture<HttpReply> sendRequest(boolean isPut, Function<S3Requests, S3Requests.Unsigned> factory) {
         return signingCredentials
                 .getCredentials()
                 .thenCompose(credentials -> transport.sendRequest(
-                        isPut, () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
+                        isPut, lease, () -> signer.signRequest(factory.apply(requests), credentials, usesSessions)))
                 .thenApply(response -> {
                     // S3 reports revoked or expired credentials with either status.
                     if (response.status() == 400 || response.status() == 403) {
@@ -54,7 +72,7 @@ final class BucketClient implements AutoCloseable {
     private CompletableFuture<CredentialCache.Lease> createSession() {
         return identity.getCredentials()
                 .thenCompose(credentials -> transport.sendRequest(
-                        false, () -> signer.signRequest(requests.createSession(), credentials, false)))
+                        false, null, () -> signer.signRequest(requests.createSession(), credentials, false)))
                 .thenApply(response -> new CredentialCache.Lease(
                         S3Responses.parseSession(response), SESSION_RENEWAL_DELAY, SESSION_LIFETIME))
                 .exceptionally(failure -> {

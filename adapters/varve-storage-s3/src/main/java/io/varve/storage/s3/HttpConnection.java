@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
@@ -63,6 +64,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return nowNanos - idleSinceNanos >= reuseDelayNanos && channel.isActive();
     }
 
+    void returnToPool() {
+        idleConnections.addLast(this);
+    }
+
     boolean isExpired() {
         return System.nanoTime() - idleSinceNanos > MAX_IDLE_NANOS;
     }
@@ -80,7 +85,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             failConnection("invalid response", message.decoderResult().cause());
             return;
         }
-        if (message instanceof HttpResponse response) {
+        // A response with a status of 1xx precedes the final one.
+        if (message instanceof HttpResponse response
+                && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             keepAlive = HttpUtil.isKeepAlive(response);
             reply = new HttpReply(response.status().code(), response.headers(), allocateBody(response));
         }
@@ -112,7 +119,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (keepAlive && requestWritten.isSuccess() && channel.isActive()) {
             idleSinceNanos = System.nanoTime();
             reuseDelayNanos = completedReply.status() == 412 ? REUSE_DELAY_AFTER_412_NANOS : 0;
-            idleConnections.addLast(this);
+            ConnectionLease lease = completed.getLease();
+            if (lease == null || reuseDelayNanos > 0 || !lease.tryHold(this)) {
+                returnToPool();
+            }
         } else {
             closeChannel();
         }

@@ -18,11 +18,14 @@ final class HttpExchange {
     private final URI url;
     private final Supplier<FullHttpRequest> requestFactory;
     private final EventLoop eventLoop;
+    private final @Nullable ConnectionLease lease;
     private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
     private long timeoutNanos;
 
-    HttpExchange(URI url, Supplier<FullHttpRequest> requestFactory, EventLoop eventLoop) {
+    HttpExchange(
+            URI url, Supplier<FullHttpRequest> requestFactory, EventLoop eventLoop, @Nullable ConnectionLease lease) {
+        this.lease = lease;
         this.url = url;
         this.requestFactory = requestFactory;
         this.eventLoop = eventLoop;
@@ -32,6 +35,11 @@ final class HttpExchange {
         FullHttpRequest request = requestFactory.get();
         extendTimeout(request.content().readableBytes());
         return request;
+    }
+
+    @Nullable
+    ConnectionLease getLease() {
+        return lease;
     }
 
     CompletableFuture<HttpReply> getReply() {

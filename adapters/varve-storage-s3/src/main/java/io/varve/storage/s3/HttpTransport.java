@@ -40,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -95,9 +96,10 @@ final class HttpTransport implements AutoCloseable {
     }
 
     /** Sends the request that {@code requestFactory} builds on an event loop, which keeps signing off the caller's thread. */
-    CompletableFuture<HttpReply> sendRequest(boolean isPut, Supplier<FullHttpRequest> requestFactory) {
-        ConnectionPool pool = selectPool();
-        HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop);
+    CompletableFuture<HttpReply> sendRequest(
+            boolean isPut, @Nullable ConnectionLease lease, Supplier<FullHttpRequest> requestFactory) {
+        ConnectionPool pool = lease == null ? selectPool() : findPool(lease);
+        HttpExchange exchange = new HttpExchange(url, requestFactory, pool.eventLoop, lease);
         // An event loop accepts tasks until its shutdown has finished.
         if (eventLoops.isShuttingDown()) {
             exchange.failRequest("the store is closed", null);
@@ -113,6 +115,11 @@ final class HttpTransport implements AutoCloseable {
         try {
             pool.eventLoop.execute(() -> {
                 exchange.startTimeout(requestTimeout);
+                HttpConnection leased = lease == null ? null : lease.takeConnection();
+                if (leased != null) {
+                    leased.sendRequest(exchange);
+                    return;
+                }
                 (isPut ? putLimiter : otherLimiter)
                         .submitRequest(
                                 exchange.getReply(), () -> pool.eventLoop.execute(() -> pool.startExchange(exchange)));
@@ -121,6 +128,21 @@ final class HttpTransport implements AutoCloseable {
             exchange.failRequest("the store is closed", e);
         }
         return reply;
+    }
+
+    /** Gives {@code requests} a lease, which ends with their result. */
+    <T> CompletableFuture<T> leaseConnection(Function<ConnectionLease, CompletableFuture<T>> requests) {
+        ConnectionLease lease = new ConnectionLease(selectPool().eventLoop);
+        CompletableFuture<T> result = requests.apply(lease);
+        result.whenCompleteAsync((value, failure) -> lease.releaseConnection(), lease.eventLoop);
+        return result;
+    }
+
+    private ConnectionPool findPool(ConnectionLease lease) {
+        return pools.stream()
+                .filter(pool -> pool.eventLoop.equals(lease.eventLoop))
+                .findFirst()
+                .orElseThrow();
     }
 
     // Waking a thread costs about as much as a request, so the next event loop is used only when this one is behind.

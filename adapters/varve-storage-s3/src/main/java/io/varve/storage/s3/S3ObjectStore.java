@@ -4,30 +4,44 @@ import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.InspectableStore;
 import io.varve.storage.ListPage;
+import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.ConnectionAffinity;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 adapter for one endpoint. It sends each request once; retries are the caller's (R1). */
-final class S3ObjectStore implements InspectableStore {
+final class S3ObjectStore implements InspectableStore, ConnectionAffinity {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Location location;
     private final BucketClient client;
-    private volatile boolean hasEchoedChecksum;
+    private final AtomicBoolean hasEchoedChecksum;
 
     S3ObjectStore(S3Location location, BucketClient client) {
+        this(location, client, new AtomicBoolean());
+    }
+
+    private S3ObjectStore(S3Location location, BucketClient client, AtomicBoolean hasEchoedChecksum) {
         this.location = location;
         this.client = client;
+        this.hasEchoedChecksum = hasEchoedChecksum;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runOnOneConnection(Function<ObjectStore, CompletableFuture<T>> requests) {
+        return client.leaseConnection(leased -> requests.apply(new S3ObjectStore(location, leased, hasEchoedChecksum)));
     }
 
     @Override
@@ -81,11 +95,11 @@ final class S3ObjectStore implements InspectableStore {
     /** Some compatible servers echo no checksum. Once this one has, a reply without it is not from the store. */
     private void checkEchoedChecksum(HttpReply response, @Nullable String expected) {
         String actual = response.headers().get(S3Requests.CHECKSUM_HEADER);
-        if (actual == null ? hasEchoedChecksum : !actual.equals(expected)) {
+        if (actual == null ? hasEchoedChecksum.get() : !actual.equals(expected)) {
             throw new StorageException("the response has the checksum " + actual + "; expected " + expected, null);
         }
         if (actual != null) {
-            hasEchoedChecksum = true;
+            hasEchoedChecksum.set(true);
         }
     }
 

@@ -78,7 +78,9 @@ final class S3Responses {
         } else {
             checkStatus(response);
         }
-        ErrorPages.checkObjectType(response.headers().get(HttpHeaderNames.CONTENT_TYPE));
+        ErrorPages.checkObjectType(
+                response.headers().get(HttpHeaderNames.CONTENT_TYPE),
+                response.body().nioBuffer());
         long start = range.getStart(objectSize);
         long end = range.getEnd(objectSize);
         if (start < end && (start < bodyOffset || end > bodyOffset + bodyLength)) {

@@ -11,13 +11,18 @@ import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.ConnectionAffinity;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -77,6 +82,44 @@ class S3ResponseTest {
         server.setResponse(
                 200, "<DeleteResult><Error><Key>key</Key><Code>AccessDenied</Code></Error></DeleteResult>", Map.of());
         assertThat(store.delete(List.of("key")).join().reason()).isEqualTo(WriteResult.Reason.REFUSED);
+    }
+
+    @Test
+    void readsAnObjectThatACopyToolHasTypedAsADocument() {
+        server.setResponse(200, "{}\0\2VRVE", Map.of("ETag", "\"a\"", "Content-Type", "application/json"));
+        assertThat(store.get("key", ByteRange.all()).join().orElseThrow().objectSize())
+                .isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,Content-Length: 0", "103,Link: </style.css>"})
+    void skipsAnInterimResponse(int status, String header) throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ObjectStore direct = S3ObjectStoreProvider.open(
+                        URI.create("s3://bucket?region=us-east-1&endpoint=http://127.0.0.1:" + listener.getLocalPort()),
+                        "key",
+                        "secret")) {
+            CompletableFuture<Optional<StoredObject>> read = direct.get("key", ByteRange.all());
+            try (Socket socket = listener.accept()) {
+                String responses = "HTTP/1.1 " + status + " Interim\r\n" + header + "\r\n\r\n"
+                        + "HTTP/1.1 200 OK\r\nETag: a\r\nContent-Length: 3\r\n\r\nabc";
+                socket.getOutputStream().write(responses.getBytes(StandardCharsets.UTF_8));
+                assertThat(read.join()).contains(new StoredObject(StandardCharsets.UTF_8.encode("abc"), "a", 3));
+            }
+        }
+    }
+
+    @Test
+    void leasedConnectionServesNoOtherRequest() {
+        ((ConnectionAffinity) store)
+                .runOnOneConnection(leased -> leased.get("first", ByteRange.all())
+                        .thenCompose(ignored -> store.get("other", ByteRange.all()))
+                        .thenCompose(ignored -> leased.get("second", ByteRange.all())))
+                .join();
+
+        assertThat(server.requests.get(0).clientPort())
+                .isEqualTo(server.requests.get(2).clientPort())
+                .isNotEqualTo(server.requests.get(1).clientPort());
     }
 
     @Test

@@ -1,0 +1,203 @@
+package io.varve.storage;
+
+import io.varve.storage.internal.ConnectionAffinity;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R30: an object that only this process writes, on one server. It gets a new key after other writes, so an empty server and an
+ * old copy of this one both lack it. Thread-safe.
+ */
+final class ServerMarker {
+    private static final long ROTATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A store can be slow for one key. A read that outlasts a whole interval is hedged by a listing. */
+    private static final long HEDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ObjectStore server;
+    private final Predicate<String> isKeyOfServer;
+    private final String prefix = "probe/marker-" + UUID.randomUUID() + "/";
+
+    /** Null until the first marker is confirmed, and after the last is deleted. */
+    private volatile @Nullable String currentKey;
+
+    // Guarded by this.
+    private final List<String> writtenKeys = new ArrayList<>();
+    private final List<PendingRead> recentReads = new ArrayList<>();
+    private @Nullable String nextKey;
+    private long keyNumber;
+    private long lastRotationNanos = System.nanoTime();
+    private boolean isRotating;
+    private boolean isHedgeScheduled;
+    private boolean isClosed;
+
+    private record PendingRead(String key, CompletableFuture<Boolean> isPresent) {}
+
+    ServerMarker(ObjectStore server, Predicate<String> isKeyOfServer) {
+        this.server = server;
+        this.isKeyOfServer = isKeyOfServer;
+    }
+
+    boolean exists() {
+        return currentKey != null;
+    }
+
+    CompletableFuture<Void> createIfAbsent() {
+        return exists() ? CompletableFuture.allOf() : writeNextMarker();
+    }
+
+    /** Returns the reply to {@code request}. If it {@code needsCheck}, the same connection must first show the marker. */
+    <T> CompletableFuture<T> sendVerified(
+            Function<ObjectStore, CompletableFuture<T>> request, Predicate<T> needsCheck) {
+        Function<ObjectStore, CompletableFuture<T>> requests = connection -> request.apply(connection)
+                .thenCompose(reply -> needsCheck.test(reply)
+                        ? checkMarker(connection).thenApply(ignored -> reply)
+                        : CompletableFuture.completedFuture(reply));
+        return exists() && server instanceof ConnectionAffinity affinity
+                ? affinity.runOnOneConnection(requests)
+                : requests.apply(server);
+    }
+
+    CompletableFuture<Void> checkMarker(ObjectStore connection) {
+        String key = currentKey;
+        if (key == null) {
+            return CompletableFuture.allOf();
+        }
+        CompletableFuture<Boolean> isPresent =
+                connection.get(key, ByteRange.all()).thenApply(stored -> stored.isPresent());
+        addRead(new PendingRead(key, isPresent));
+        return isPresent.thenCompose(isFound -> {
+            if (isFound) {
+                return CompletableFuture.allOf();
+            }
+            // A rotation may have deleted the key during the read.
+            return key.equals(currentKey) || !exists()
+                    ? CompletableFuture.failedFuture(new VerifiedServer.ReplacedServerException(key))
+                    : checkMarker(connection);
+        });
+    }
+
+    /** Replaces the marker soon, so that no copy of the server from before this call has it. */
+    synchronized void scheduleRotation() {
+        if (exists() && !isRotating) {
+            isRotating = true;
+            scheduleTask(lastRotationNanos + ROTATION_INTERVAL_NANOS - System.nanoTime(), this::rotateMarker);
+        }
+    }
+
+    CompletableFuture<Void> deleteMarker() {
+        synchronized (this) {
+            isClosed = true;
+            currentKey = null;
+        }
+        return deleteObsoleteKeys();
+    }
+
+    private void rotateMarker() {
+        if (exists()) {
+            writeNextMarker()
+                    .whenComplete((ignored, failure) -> finishRotation())
+                    .thenCompose(ignored -> deleteObsoleteKeys());
+        }
+    }
+
+    private synchronized void finishRotation() {
+        isRotating = false;
+        lastRotationNanos = System.nanoTime();
+    }
+
+    /** The previous marker proves that the new one is on the same server. A failed condition means that an earlier attempt applied. */
+    private CompletableFuture<Void> writeNextMarker() {
+        String key = selectNextKey();
+        return sendVerified(
+                        connection -> connection.putIfAbsent(key, ByteBuffer.allocate(1)),
+                        result -> !(result instanceof WriteResult.Unknown))
+                .thenAccept(result -> {
+                    if (result instanceof WriteResult.Unknown unknown) {
+                        throw unknown.toException();
+                    }
+                    setCurrentKey(key);
+                });
+    }
+
+    private synchronized String selectNextKey() {
+        while (nextKey == null) {
+            String key = prefix + keyNumber++;
+            if (isKeyOfServer.test(key)) {
+                nextKey = key;
+                writtenKeys.add(key);
+            }
+        }
+        return nextKey;
+    }
+
+    private synchronized void setCurrentKey(String key) {
+        nextKey = null;
+        currentKey = isClosed ? null : key;
+    }
+
+    private CompletableFuture<Void> deleteObsoleteKeys() {
+        List<String> keys = findObsoleteKeys();
+        return keys.isEmpty()
+                ? CompletableFuture.allOf()
+                : server.delete(keys).thenAccept(result -> {
+                    result.checkConfirmed();
+                    synchronized (this) {
+                        writtenKeys.removeAll(keys);
+                    }
+                });
+    }
+
+    private synchronized List<String> findObsoleteKeys() {
+        return writtenKeys.stream()
+                .filter(key -> isClosed || !(key.equals(currentKey) || key.equals(nextKey)))
+                .limit(ObjectStore.MAX_DELETE_KEYS)
+                .toList();
+    }
+
+    private synchronized void addRead(PendingRead read) {
+        recentReads.add(read);
+        if (!isHedgeScheduled) {
+            scheduleHedge();
+        }
+    }
+
+    private synchronized void scheduleHedge() {
+        List<PendingRead> reads =
+                recentReads.stream().filter(read -> !read.isPresent().isDone()).toList();
+        recentReads.clear();
+        isHedgeScheduled = !reads.isEmpty();
+        if (isHedgeScheduled) {
+            scheduleTask(HEDGE_INTERVAL_NANOS, () -> {
+                scheduleHedge();
+                hedgeReads(reads);
+            });
+        }
+    }
+
+    private void hedgeReads(List<PendingRead> reads) {
+        if (reads.stream().anyMatch(read -> !read.isPresent().isDone())) {
+            server.list(prefix, null).thenAccept(page -> {
+                for (PendingRead read : reads) {
+                    boolean isListed = page.entries().stream()
+                            .anyMatch(entry -> entry.key().equals(read.key()));
+                    if (isListed || !read.key().equals(currentKey)) {
+                        read.isPresent().complete(isListed);
+                    }
+                }
+            });
+        }
+    }
+
+    private static void scheduleTask(long delayNanos, Runnable task) {
+        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                .execute(task);
+    }
+}

@@ -1,0 +1,137 @@
+package io.varve.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.storage.memory.MemoryObjectStore;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** R30: a gateway sends a node's requests to another server, without a pause or a new connection. */
+class SwitchedServerTest {
+    private final MemoryObjectStore original = new MemoryObjectStore();
+    private final Gateway gateway = new Gateway(original);
+
+    @AutoClose
+    private final ObjectStore store = new PartitionedObjectStore(List.of(gateway));
+
+    SwitchedServerTest() {
+        createObject("cluster");
+        store.get("cluster", ByteRange.all()).join();
+        createObject("nodes/a");
+    }
+
+    @Test
+    void emptyServerConfirmsNoWrite() {
+        gateway.server = new MemoryObjectStore();
+
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Unknown.class);
+        assertThatThrownBy(store.get("log/0", ByteRange.all())::join).hasCauseInstanceOf(StorageException.class);
+
+        gateway.server = original;
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Applied.class);
+    }
+
+    @Test
+    void readBackFromEmptyServerConfirmsNoWrite() {
+        gateway.server = new MemoryObjectStore();
+        gateway.losesWriteReplies = true;
+        createObject("log/0");
+
+        assertThatThrownBy(store.get("log/0", ByteRange.all())::join).hasCauseInstanceOf(StorageException.class);
+    }
+
+    @Test
+    void emptyServerConfirmsNoListingOrDeletion() {
+        gateway.server = new MemoryObjectStore();
+
+        assertThatThrownBy(store.list("log/", null)::join).hasCauseInstanceOf(StorageException.class);
+        assertThatThrownBy(store.delete(List.of("log/0"))::join).hasCauseInstanceOf(StorageException.class);
+    }
+
+    @Test
+    void serverWithOldDiskConfirmsNoWrite() {
+        MemoryObjectStore oldDisk = new MemoryObjectStore();
+        for (String key : Listings.listKeys(original)) {
+            oldDisk.putIfAbsent(
+                            key,
+                            original.get(key, ByteRange.all())
+                                    .join()
+                                    .orElseThrow()
+                                    .bytes())
+                    .join();
+        }
+        createObject("log/0");
+        gateway.firstDeletion.orTimeout(30, TimeUnit.SECONDS).join();
+        gateway.server = oldDisk;
+
+        assertThat(createObject("log/1")).isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    @Test
+    void slowMarkerKeyStallsNoWrite() {
+        gateway.holdsMarkerReads = true;
+
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Applied.class);
+    }
+
+    @Test
+    void closeDeletesMarker() {
+        store.close();
+
+        assertThat(Listings.listKeys(original)).containsExactlyInAnyOrder("cluster", "nodes/a");
+    }
+
+    private WriteResult createObject(String key) {
+        return store.putIfAbsent(key, ByteBuffer.allocate(1))
+                .orTimeout(30, TimeUnit.SECONDS)
+                .join();
+    }
+
+    private static final class Gateway implements ObjectStore {
+        final CompletableFuture<Boolean> firstDeletion = new CompletableFuture<>();
+        volatile ObjectStore server;
+        volatile boolean losesWriteReplies;
+        volatile boolean holdsMarkerReads;
+
+        Gateway(ObjectStore server) {
+            this.server = server;
+        }
+
+        @Override
+        public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+            return holdsMarkerReads && key.startsWith("probe/") ? new CompletableFuture<>() : server.get(key, range);
+        }
+
+        @Override
+        public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+            return server.putIfAbsent(key, bytes)
+                    .thenApply(result ->
+                            losesWriteReplies ? new WriteResult.Unknown(WriteResult.Reason.OTHER, "timeout") : result);
+        }
+
+        @Override
+        public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
+            return server.compareAndSwap(key, token, bytes);
+        }
+
+        @Override
+        public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+            return server.list(prefix, continuation);
+        }
+
+        @Override
+        public CompletableFuture<DeleteResult> delete(List<String> keys) {
+            return server.delete(keys).whenComplete((result, failure) -> firstDeletion.complete(true));
+        }
+
+        @Override
+        public void close() {}
+    }
+}
