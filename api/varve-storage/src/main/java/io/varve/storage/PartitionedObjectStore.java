@@ -1,5 +1,6 @@
 package io.varve.storage;
 
+import io.varve.storage.internal.FingerprintedStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
-public final class PartitionedObjectStore implements InspectableStore {
+public final class PartitionedObjectStore implements InspectableStore, FingerprintedStore {
     /** Temporary keys, whose absence proves nothing. They need no verified layout, so a check of a store leaves no marker. */
     private static final String PROBE_PREFIX = "probe/";
 
@@ -226,6 +227,11 @@ public final class PartitionedObjectStore implements InspectableStore {
                     keys.forEach(key -> failures.put(key, error));
                     return failures;
                 });
+    }
+
+    @Override
+    public CompletableFuture<String> readFingerprint(String key) {
+        return FingerprintedStore.readFingerprint(servers.get(getPartitionIndex(key, servers.size())), key);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 final class IdentityCheck {
     private final NodeIdentity self;
     private final KnownNodes knownNodes;
+    private final StoreAliases aliases;
     private final Environment environment;
 
     /** Zero if the cluster's age is unknown. */
@@ -23,9 +24,15 @@ final class IdentityCheck {
     /** The same time on the monotonic clock. */
     private final long creationNanos;
 
-    IdentityCheck(NodeIdentity self, KnownNodes knownNodes, Environment environment, long creationTimeMillis) {
+    IdentityCheck(
+            NodeIdentity self,
+            KnownNodes knownNodes,
+            StoreAliases aliases,
+            Environment environment,
+            long creationTimeMillis) {
         this.self = self;
         this.knownNodes = knownNodes;
+        this.aliases = aliases;
         this.environment = environment;
         long nowMillis = environment.currentTimeMillis();
         this.creationTimeMillis = Math.min(creationTimeMillis, nowMillis);
@@ -60,7 +67,8 @@ final class IdentityCheck {
         return (receiver.getClusterId().isEmpty() || receiver.getClusterId().equals(self.getClusterId()))
                 && ((receiver.getNodeId().isEmpty() && receiver.getStoreId().isEmpty())
                         || receiver.getNodeId().equals(self.getNodeId())
-                        || knownNodes.isOwnStore(receiver.getStoreId()));
+                        || knownNodes.isOwnStore(receiver.getStoreId())
+                        || aliases.checkAlias(receiver.getStoreId()));
     }
 
     /** R8: returns the creation time of the cluster on the caller's clock. An older id may have run in another cluster. */

@@ -35,6 +35,7 @@ import io.varve.server.routing.ErrorResponses;
 import io.varve.server.routing.RequestRouter;
 import io.varve.server.routing.ShardRoute;
 import io.varve.storage.StoreProbe;
+import io.varve.storage.internal.FingerprintedStore;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,12 +55,18 @@ public final class Node implements RequestHandler, MonitoredNode {
     private final Streams streams;
     private final RequestRouter router;
     private final PeerVerifier peerVerifier;
+    private final StoreAliases aliases;
     private final IdentityCheck identityCheck;
     private final int shardCount;
     private final String storeUri;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
-    private Node(NodeRuntime runtime, NodeOptions options, FlowControl flowControl, ClusterIdentity identity) {
+    private Node(
+            NodeRuntime runtime,
+            NodeOptions options,
+            FlowControl flowControl,
+            ClusterIdentity identity,
+            String fingerprint) {
         shardCount = identity.shardCount();
         storeUri = options.storeUri();
         int requestedCount = options.shardCount().orElse(shardCount);
@@ -73,11 +80,19 @@ public final class Node implements RequestHandler, MonitoredNode {
         KnownNodes knownNodes = new KnownNodes();
         StoreLocation location = new StoreLocation(
                 StoreLocation.resolveUri(storeUri),
+                fingerprint,
                 id,
                 options.engineOptions().logStores(),
                 writerId -> options.adoptsZonalLog() || knownNodes.hasVerified(writerId));
-        String storeId = StoreLocation.computeStoreId(location.uri());
+        String storeId = location.computeStoreId(location.uri());
         peerVerifier = new PeerVerifier(id, knownNodes);
+
+        loop = new ControlLoop(
+                environment, runtime.controlLoop(), peerVerifier.wrapTransport(runtime.controlTransport()));
+        TimedStore timedStore = new TimedStore(runtime.store(), loop);
+        store = new StoreClient(
+                timedStore, identity.format(), environment, ZoneOpener.forStore(runtime.store(), location));
+        aliases = new StoreAliases(store, location);
         identityCheck = new IdentityCheck(
                 NodeIdentity.newBuilder()
                         .setClusterId(
@@ -86,13 +101,9 @@ public final class Node implements RequestHandler, MonitoredNode {
                         .setNodeId(id)
                         .build(),
                 knownNodes,
+                aliases,
                 environment,
                 identity.creationTimeMillis());
-        loop = new ControlLoop(
-                environment, runtime.controlLoop(), peerVerifier.wrapTransport(runtime.controlTransport()));
-        TimedStore timedStore = new TimedStore(runtime.store(), loop);
-        store = new StoreClient(
-                timedStore, identity.format(), environment, ZoneOpener.forStore(runtime.store(), location));
         ShardContext context = new ShardContext(
                 store,
                 new IndexCache(options.indexCacheBytes(), environment),
@@ -140,11 +151,16 @@ public final class Node implements RequestHandler, MonitoredNode {
         return Startup.retryStep(runtime.controlLoop(), probeStore, MAX_STARTUP_ATTEMPT_COUNT)
                 .thenCompose(
                         ignored -> Startup.retryStep(runtime.controlLoop(), readIdentity, MAX_STARTUP_ATTEMPT_COUNT))
-                .thenApply(identity -> new Node(runtime, options, flowControl, identity));
+                .thenCompose(identity -> Startup.retryStep(
+                                runtime.controlLoop(),
+                                () -> FingerprintedStore.readFingerprint(runtime.store(), ClusterIdentity.KEY),
+                                MAX_STARTUP_ATTEMPT_COUNT)
+                        .thenApply(fingerprint -> new Node(runtime, options, flowControl, identity, fingerprint)));
     }
 
     /** Announces this node. The future completes when it knows the other members and starts to claim shards. */
     public CompletableFuture<Void> joinCluster() {
+        aliases.recordLocation();
         return coordinator.joinCluster();
     }
 

@@ -22,6 +22,7 @@ import io.varve.storage.StoreFinding;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.FingerprintedStore;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -41,7 +42,7 @@ import reactor.core.publisher.Mono;
 import reactor.core.scheduler.Schedulers;
 
 /** The Azure Blob Storage adapter. An object is a block blob, and its version token is the ETag. */
-final class AzureObjectStore implements InspectableStore {
+final class AzureObjectStore implements InspectableStore, FingerprintedStore {
     private static final int PAGE_SIZE = 1000;
     private static final int MAX_CONCURRENT_DELETES = 32;
 
@@ -165,6 +166,15 @@ final class AzureObjectStore implements InspectableStore {
                 .then(Mono.<StorageException>empty())
                 .onErrorComplete(failure -> AzureErrors.hasCode(failure, BlobErrorCode.BLOB_NOT_FOUND))
                 .onErrorResume(failure -> Mono.just(AzureErrors.describeFailure("Azure delete of " + key, failure)));
+    }
+
+    /** Azure's ETag depends on the write, and not on the content. */
+    @Override
+    public CompletableFuture<String> readFingerprint(String key) {
+        return get(key, ByteRange.all())
+                .thenApply(stored -> stored.orElseThrow(
+                                () -> new StorageException("The blob '" + key + "' does not exist", null))
+                        .token());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.varve.storage.s3;
 
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
 import io.varve.storage.InspectableStore;
@@ -11,7 +13,9 @@ import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import io.varve.storage.internal.ConnectionAffinity;
+import io.varve.storage.internal.FingerprintedStore;
 import java.nio.ByteBuffer;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +26,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 adapter for one endpoint. It sends each request once; retries are the caller's (R1). */
-final class S3ObjectStore implements InspectableStore, ConnectionAffinity {
+final class S3ObjectStore implements InspectableStore, ConnectionAffinity, FingerprintedStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Location location;
@@ -134,6 +138,17 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity {
         return result.exceptionally(failure -> {
             throw StorageException.wrapFailure("S3 " + operation + " of " + subject, failure);
         });
+    }
+
+    @Override
+    public CompletableFuture<String> readFingerprint(String key) {
+        return describeFailure("get", key, fetchRange(key, ByteRange.all()).thenApply(response -> {
+            if (S3Responses.parseGet(response, ByteRange.all()).isEmpty()) {
+                throw new StorageException("the object does not exist", null);
+            }
+            Date modified = DateFormatter.parseHttpDate(response.headers().get(HttpHeaderNames.LAST_MODIFIED, ""));
+            return modified == null ? "" : modified.toInstant().toString();
+        }));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.FingerprintedStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A durable store in one directory of a local POSIX filesystem, which any number of processes may share. */
-public final class FilesystemObjectStore implements ObjectStore {
+public final class FilesystemObjectStore implements ObjectStore, FingerprintedStore {
     private static final int THREAD_COUNT = 32;
     private static final int MAX_QUEUED_OPERATIONS = 16_384;
     private static final int TIMEOUT_SECONDS = 60;
@@ -85,6 +86,11 @@ public final class FilesystemObjectStore implements ObjectStore {
         StoreKeys.checkDeleteKeys(keys);
         List<String> copy = List.copyOf(keys);
         return submitOperation("delete of " + copy.size() + " keys", () -> files.deleteObjects(copy));
+    }
+
+    @Override
+    public CompletableFuture<String> readFingerprint(String key) {
+        return submitOperation("read of the inode numbers", identity::readFingerprint);
     }
 
     interface Operation<T> {

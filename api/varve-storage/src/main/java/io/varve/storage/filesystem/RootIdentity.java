@@ -33,6 +33,11 @@ final class RootIdentity {
         verifyProperty(id, () -> ByteBuffer.wrap(Files.readAllBytes(root.resolve(ID_FILE_NAME))));
     }
 
+    /** The root directories of two volumes often have the same inode number. */
+    String readFingerprint() throws IOException {
+        return Files.getAttribute(root, "unix:ino") + " " + Files.getAttribute(root.resolve(ID_FILE_NAME), "unix:ino");
+    }
+
     boolean hasId() {
         return id.get() != null;
     }

@@ -15,12 +15,14 @@ import java.util.regex.Pattern;
  * Where a process finds its main store. A copy has all objects of the original, so only this tells the two apart.
  *
  * @param uri empty if the store was not opened by URI
+ * @param fingerprint tells the store from a copy with the same URI. Empty if the adapter has none
  * @param logStores the zones that the process was configured with
  * @param isOwnWriter whether the node with this id is known to have used this store. The id is empty for a stream of release 0.3.0
  */
-public record StoreLocation(String uri, String nodeId, List<String> logStores, Predicate<String> isOwnWriter) {
+public record StoreLocation(
+        String uri, String fingerprint, String nodeId, List<String> logStores, Predicate<String> isOwnWriter) {
     /** For a process without a node, which has no other store. */
-    public static final StoreLocation UNKNOWN = new StoreLocation("", "", List.of(), writerId -> true);
+    public static final StoreLocation UNKNOWN = new StoreLocation("", "", "", List.of(), writerId -> true);
 
     private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
@@ -35,11 +37,16 @@ public record StoreLocation(String uri, String nodeId, List<String> logStores, P
         }
     }
 
-    /** Hashes the parts of {@code uri} that select the objects, and omits settings such as credentials and encryption. */
-    public static String computeStoreId(String uri) {
+    /** Returns the id that this store has under {@code storeUri}. */
+    public String computeStoreId(String storeUri) {
+        return HexFormat.of()
+                .toHexDigits(Hashing.xxh3_64().hashCharsToLong(removeSettings(storeUri) + " " + fingerprint));
+    }
+
+    /** Returns the parts of {@code uri} that select the objects, without settings such as credentials and encryption. */
+    static String removeSettings(String uri) {
         Matcher endpoint = ENDPOINT.matcher(uri);
-        String location = uri.replaceFirst("/?(\\?.*)?$", "") + " "
+        return uri.replaceFirst("/?(\\?.*)?$", "") + " "
                 + (endpoint.find() ? endpoint.group(1).replaceFirst("/$", "") : "");
-        return HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(location));
     }
 }

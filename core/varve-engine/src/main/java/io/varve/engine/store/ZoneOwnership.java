@@ -28,7 +28,9 @@ public final class ZoneOwnership {
     private enum OwnerState {
         THIS_STORE,
         OTHER_STORE,
-        NO_CLUSTER,
+        /** This cluster's objects, except {@code cluster}, which an operator deletes after a move. */
+        MOVED,
+        /** No answer, or no trace of this cluster. The URI may name the owner on another host. */
         UNREACHABLE
     }
 
@@ -36,6 +38,7 @@ public final class ZoneOwnership {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ZoneOwnership.class);
     private static final String CLUSTER_KEY = "cluster";
+    private static final String FIRST_ROOT_KEY = "shards/0/root";
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -50,7 +53,10 @@ public final class ZoneOwnership {
 
     /** Returns a footer that names this process as a stream's owner. */
     public ZonesFooter.Builder newFooter() {
-        return ZonesFooter.newBuilder().setOwnerUri(location.uri()).setWriterNodeId(location.nodeId());
+        return ZonesFooter.newBuilder()
+                .setOwnerUri(location.uri())
+                .setOwnerFingerprint(location.fingerprint())
+                .setWriterNodeId(location.nodeId());
     }
 
     /** Returns the access to the stream with {@code zones}. The future completes on the event loop of the main {@code store}. */
@@ -63,22 +69,29 @@ public final class ZoneOwnership {
         }
         boolean isConfigured = zones.getZonesList().stream()
                 .anyMatch(zone -> location.logStores().stream().anyMatch(uri -> isSameLocation(uri, zone.getUri())));
-        // A file URI that is absent here may exist on another host.
-        boolean isLocalPath = zones.getOwnerUri().startsWith("file:");
-        CompletableFuture<OwnerState> ownerState = isSameLocation(zones.getOwnerUri(), location.uri())
+        boolean hasSameUri = isSameLocation(zones.getOwnerUri(), location.uri());
+        if (hasSameUri && !zones.getOwnerFingerprint().equals(location.fingerprint())) {
+            return CompletableFuture.completedFuture(Access.SEAL);
+        }
+        CompletableFuture<OwnerState> ownerState = hasSameUri
                 ? CompletableFuture.completedFuture(OwnerState.THIS_STORE)
                 : checkOwner(store, zones.getOwnerUri()).thenApplyAsync(state -> state, store.getEventLoop());
         return ownerState.thenApply(state -> switch (state) {
-            // One name can resolve to a copy in another environment.
+            // One name can resolve to a disk image of the store in another environment.
             case THIS_STORE -> isConfigured ? Access.DELETE : Access.SEAL;
             case OTHER_STORE -> Access.READ;
-            case NO_CLUSTER -> !isConfigured ? Access.READ : isLocalPath ? Access.SEAL : Access.DELETE;
+            case MOVED -> isConfigured ? Access.DELETE : Access.READ;
             case UNREACHABLE -> isConfigured ? Access.SEAL : Access.READ;
         });
     }
 
+    /** Returns whether {@code uri} shows an object that was just written to the main {@code store}. */
+    public CompletableFuture<Boolean> checkAlias(StoreClient store, String uri) {
+        return checkOwner(store, uri).thenApply(state -> state == OwnerState.THIS_STORE);
+    }
+
     private static boolean isSameLocation(String firstUri, String secondUri) {
-        return StoreLocation.computeStoreId(firstUri).equals(StoreLocation.computeStoreId(secondUri));
+        return StoreLocation.removeSettings(firstUri).equals(StoreLocation.removeSettings(secondUri));
     }
 
     private synchronized CompletableFuture<OwnerState> checkOwner(StoreClient store, String uri) {
@@ -94,7 +107,7 @@ public final class ZoneOwnership {
             store.getEventLoop().schedule(CHECK_TIMEOUT_NANOS, () -> state.complete(OwnerState.UNREACHABLE));
             state.thenAccept(result -> {
                 if (result != OwnerState.THIS_STORE) {
-                    LOGGER.warn("A zonal log stream was written for the store '{}', whose state is {}", uri, result);
+                    LOGGER.warn("This cluster has used the store '{}', whose state is {}", uri, result);
                 }
             });
             check = new OwnerCheck(state, nowNanos);
@@ -104,14 +117,17 @@ public final class ZoneOwnership {
     }
 
     private static CompletableFuture<OwnerState> readOwnerState(StoreClient store, StoreClient owner) {
-        return owner.readObject(
-                        CLUSTER_KEY,
-                        ByteRange.all(),
-                        Priority.FOREGROUND,
-                        object -> ObjectFormat.detectFormat(CLUSTER_KEY, object))
-                .thenCompose(format -> format.equals(Optional.of(store.getFormat()))
+        return hasObjectOfCluster(owner, CLUSTER_KEY)
+                .thenCompose(hasCluster -> hasCluster
                         ? compareStores(store, owner)
-                        : CompletableFuture.completedFuture(OwnerState.NO_CLUSTER));
+                        : hasObjectOfCluster(owner, FIRST_ROOT_KEY)
+                                .thenApply(hasRoot -> hasRoot ? OwnerState.MOVED : OwnerState.UNREACHABLE));
+    }
+
+    private static CompletableFuture<Boolean> hasObjectOfCluster(StoreClient owner, String key) {
+        return owner.readObject(
+                        key, ByteRange.all(), Priority.FOREGROUND, object -> ObjectFormat.detectFormat(key, object))
+                .thenApply(format -> format.equals(Optional.of(owner.getFormat())));
     }
 
     /** Two URIs name one store if a new object in the first is in the second. */

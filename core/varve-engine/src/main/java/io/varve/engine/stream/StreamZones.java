@@ -143,7 +143,7 @@ public final class StreamZones {
                                 throw new CorruptObjectException(
                                         StreamLayout.getZonesKey(streamId),
                                         "names a zonal log of the store '" + footer.getOwnerUri()
-                                                + "', which a copy of that store must not change. If the store was moved, delete the object 'cluster' at its old URI, and give the nodes its --log-store options");
+                                                + "', which a copy of that store must not change. If this store is no copy, start the nodes with --adopt-zonal-log");
                             }
                         }));
     }

@@ -17,6 +17,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
+import io.varve.storage.internal.FingerprintedStore;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.List;
@@ -29,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Measures every request to a store, including hedges and retries. */
-final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpener {
+final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpener, FingerprintedStore {
     private enum Operation {
         GET,
         PUT,
@@ -91,6 +92,11 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
     }
 
     /** Returns a zonal store whose requests count in the same metrics. */
+    @Override
+    public CompletableFuture<String> readFingerprint(String key) {
+        return FingerprintedStore.readFingerprint(store, key);
+    }
+
     @Override
     public ObjectStore openZone(String uri) {
         return new InstrumentedStore(ZoneOpener.forStore(store).openZone(uri), "Log store '" + uri + "': ", this);

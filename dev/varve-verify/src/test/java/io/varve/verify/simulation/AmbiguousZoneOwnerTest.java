@@ -69,8 +69,14 @@ class AmbiguousZoneOwnerTest {
 
     @Test
     @ExpectedToFail(
-            value = "A copy with the same URI and zones looks like a restart",
+            value = "A disk image with the same URI and zones looks like a restart",
             withExceptions = AssertionError.class)
+    void nodeOnDiskImageWithEqualUriAndLogStoresDeletesNothing() {
+        fixture.fingerprintUri = uri -> "production";
+        nodeOnCopyWithEqualUriAndLogStoresDeletesNothing();
+    }
+
+    @Test
     void nodeOnCopyWithEqualUriAndLogStoresDeletesNothing() {
         fixture.copyStore("production", "staging");
         fixture.reportedUri = uri -> "production";

@@ -16,6 +16,7 @@ import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
+import io.varve.storage.internal.FingerprintedStore;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.Testbed;
 import io.varve.testkit.VirtualEnvironment;
@@ -41,7 +42,11 @@ final class MultiStoreFixture {
 
     boolean adoptsZonalLog;
 
+    /** Gives later nodes the fingerprint of another store, as a disk image of that store has. */
+    UnaryOperator<String> fingerprintUri = UnaryOperator.identity();
+
     private final Map<String, VirtualStore> storesByUri = new HashMap<>();
+    private final Map<VirtualStore, String> fingerprints = new HashMap<>();
 
     record RunningNode(SimulatedProcess process, Node node) {}
 
@@ -173,12 +178,19 @@ final class MultiStoreFixture {
         environment.runFor(Duration.ofSeconds(seconds));
     }
 
-    private final class MainStore extends ForwardingObjectStore implements ZoneOpener {
+    private final class MainStore extends ForwardingObjectStore implements ZoneOpener, FingerprintedStore {
         private final SimulatedProcess process;
+        private final String fingerprint;
 
         MainStore(SimulatedProcess process, String uri) {
             super(getStore(uri).connect(process));
             this.process = process;
+            fingerprint = fingerprints.computeIfAbsent(getStore(fingerprintUri.apply(uri)), ignored -> uri);
+        }
+
+        @Override
+        public CompletableFuture<String> readFingerprint(String key) {
+            return CompletableFuture.completedFuture(fingerprint);
         }
 
         @Override

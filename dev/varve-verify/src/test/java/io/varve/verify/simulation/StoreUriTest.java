@@ -3,18 +3,38 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.VarveClient;
+import io.varve.simulator.FaultKind;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Without a running node, only its URI tells a store from a copy. */
+/** Without a running node, only its URI and its fingerprint tell a store from a copy. */
 class StoreUriTest {
     private final MultiStoreFixture fixture = new MultiStoreFixture();
     private final RunningNode node = fixture.startNode("a", "production");
     private final VarveClient client = fixture.createDatabases("a:7400");
 
     @Test
-    @ExpectedToFail("A copy with the same URI at an endpoint looks like a restart")
+    @ExpectedToFail(
+            value = "A disk image with the same URI looks like a restart",
+            withExceptions = AssertionError.class)
+    void clientRefusesDiskImageWithEqualUriAtEndpoint() {
+        fixture.fingerprintUri = uri -> "production";
+        clientRefusesCopyWithEqualUriAtEndpoint();
+    }
+
+    @Test
+    void clientRefusesDiskImageWithAnotherUri() {
+        fixture.stopNode(node);
+        fixture.copyStore("production", "staging");
+        fixture.fingerprintUri = uri -> "production";
+        fixture.startNode("a", "staging");
+
+        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0")))
+                .isNotNull();
+    }
+
+    @Test
     void clientRefusesCopyWithEqualUriAtEndpoint() {
         fixture.stopNode(node);
         fixture.copyStore("production", "staging");
@@ -26,7 +46,21 @@ class StoreUriTest {
     }
 
     @Test
-    @ExpectedToFail("A restart of all nodes with another URI looks like a copy")
+    @ExpectedToFail(
+            value = "An unreachable URI may be the original of a disk image",
+            withExceptions = AssertionError.class)
+    void clientSurvivesRestartAfterAddressChange() {
+        fixture.stopNode(node);
+        fixture.copyStore("production", "moved");
+        fixture.fingerprintUri = uri -> "production";
+        fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
+        fixture.startNode("a", "moved");
+
+        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0")))
+                .isNull();
+    }
+
+    @Test
     void clientSurvivesRestartWithAnotherUri() {
         fixture.stopNode(node);
         fixture.addAlias("production", "proxy");

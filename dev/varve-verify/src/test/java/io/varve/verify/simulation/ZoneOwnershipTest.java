@@ -45,6 +45,31 @@ class ZoneOwnershipTest implements Scenario {
     }
 
     @Test
+    void nodeOnCopyDeletesNothingIfOwnerUriLeadsToEmptyStore() {
+        fixture.copyStore("production", "rehearsal");
+        fixture.addAlias("empty", "production");
+        fixture.startNode("b", "rehearsal", ZONES);
+        fixture.runSeconds(60);
+
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(zoneKeys);
+    }
+
+    @Test
+    void runningOriginalKeepsCommitsBesideCopyWithEqualUri() {
+        RunningNode original = fixture.startNode("a", "production", ZONES);
+        fixture.commitToAll(fixture.newClientBuilder("a:7400").build());
+        fixture.copyStore("production", "rehearsal");
+        fixture.reportedUri = uri -> "production";
+        fixture.startNode("b", "rehearsal", ZONES);
+        fixture.commitToAll(fixture.newClientBuilder("a:7400").build());
+        original.process().kill();
+        fixture.runSeconds(60);
+
+        fixture.startNode("a", "production", ZONES);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(3L);
+    }
+
+    @Test
     void movedStoreTakesOverItsZones() {
         fixture.copyStore("production", "moved");
         fixture.getStore("production")
