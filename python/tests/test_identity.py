@@ -43,3 +43,14 @@ def test_other_cluster_settles_no_call(node: ScriptedNode, former_leader: Script
 
     assert former_leader.requests["commit"][0].receiver == NodeIdentity(cluster_id="production", node_id="leader")
     assert node.requests["commit"][0].receiver == NodeIdentity(cluster_id="production", store_id="bucket")
+
+
+@pytest.mark.usefixtures("former_leader")
+def test_client_with_cluster_id_sends_no_commit_to_other_cluster(node: ScriptedNode) -> None:
+    with (
+        varve.connect(node.address, timeout=2, cluster_id="0123456789abcdef") as client,
+        pytest.raises(varve.RejectedError),
+    ):
+        client.get_database("acme").new_commit().commit()
+
+    assert not node.requests["commit"]

@@ -7,11 +7,11 @@ from varve.v1.service_pb2 import Request, Response
 
 
 class ClusterBinding:
-    def __init__(self, endpoints: list[str]) -> None:
+    def __init__(self, endpoints: list[str], cluster_id: str) -> None:
         self.is_bound = False
         self._endpoints = endpoints
         # Nodes of release 0.3.0 report no store id.
-        self._cluster_id = self._store_id = ""
+        self._cluster_id, self._store_id = cluster_id, ""
         # What the cluster has reported for each address. None denotes a node of release 0.3.0.
         self._nodes: dict[str, NodeIdentity | None] = {}
         self._responders: dict[str, NodeIdentity] = {}

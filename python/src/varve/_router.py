@@ -35,13 +35,13 @@ def _create_probe() -> Request:
 class Router:
     """Any node accepts any request, so a request goes to its leader only if that connection is ready."""
 
-    def __init__(self, endpoints: list[str], credentials: Credentials, timeout: float) -> None:
+    def __init__(self, endpoints: list[str], credentials: Credentials, timeout: float, cluster_id: str) -> None:
         self.timeout = timeout
         self._endpoints = endpoints
         self._credentials = credentials
         self._connections: dict[str, Connection] = {}
         self._leader_addresses: list[str] = []
-        self._binding = ClusterBinding(endpoints)
+        self._binding = ClusterBinding(endpoints, cluster_id)
         # The addresses whose last attempt was undelivered or denied. Another cluster may listen there.
         self._failed_addresses: set[str] = set()
         self._fallback_index = -1

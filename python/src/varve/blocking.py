@@ -131,6 +131,7 @@ def connect(
     ca_file: FilePath | None = None,
     token: str | None = None,
     token_file: FilePath | None = None,
+    cluster_id: str | None = None,
 ) -> Client:
     """Returns a client, which connects at its first call.
 
@@ -141,5 +142,7 @@ def connect(
         ca_file: uses TLS, and trusts only these PEM certificates. The default is VARVE_CACERT.
         token: the bearer token.
         token_file: a file with the token. Without either, VARVE_TOKEN_FILE or else VARVE_TOKEN applies.
+        cluster_id: refuses any other cluster. The default is VARVE_CLUSTER_ID, or else the first cluster that answers.
     """
-    return Client(aio.Client(BlockingRunner(create_session(endpoints, timeout, tls, ca_file, token, token_file))))
+    session = create_session(endpoints, timeout, tls, ca_file, token, token_file, cluster_id)
+    return Client(aio.Client(BlockingRunner(session)))

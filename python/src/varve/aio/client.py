@@ -70,9 +70,10 @@ def connect(
     ca_file: FilePath | None = None,
     token: str | None = None,
     token_file: FilePath | None = None,
+    cluster_id: str | None = None,
 ) -> Client:
     """Returns a client, which connects at its first call. The arguments are those of `varve.connect`."""
-    return Client(AsyncioRunner(create_session(endpoints, timeout, tls, ca_file, token, token_file)))
+    return Client(AsyncioRunner(create_session(endpoints, timeout, tls, ca_file, token, token_file, cluster_id)))
 
 
 def create_session(
@@ -82,6 +83,7 @@ def create_session(
     ca_file: FilePath | None,
     token: str | None,
     token_file: FilePath | None,
+    cluster_id: str | None,
 ) -> Session:
     if endpoints is None:
         endpoints = os.getenv("VARVE_ENDPOINTS") or "127.0.0.1:7400"
@@ -94,7 +96,11 @@ def create_session(
         raise ValueError("Both token and token_file are set")
     if token is None and token_file is None:
         token, token_file = os.getenv("VARVE_TOKEN") or None, os.getenv("VARVE_TOKEN_FILE") or None
+    if cluster_id is None:
+        cluster_id = os.getenv("VARVE_CLUSTER_ID") or None
+    if cluster_id is not None and not re.fullmatch(r"[0-9a-f]{16}", cluster_id):
+        raise ValueError(f"cluster_id is '{cluster_id}'; expected 16 lowercase hexadecimal digits")
     credentials = Credentials(tls, ca_file or os.getenv("VARVE_CACERT"), token, token_file)
     credentials.read_certificates()
     credentials.read_headers()
-    return Session(Router(addresses, credentials, timeout))
+    return Session(Router(addresses, credentials, timeout, cluster_id or ""))

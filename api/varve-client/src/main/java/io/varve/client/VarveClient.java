@@ -247,6 +247,7 @@ public final class VarveClient implements AutoCloseable {
         private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
         private List<String> endpoints = List.of();
+        private String clusterId = "";
         private Duration timeout = Duration.ofSeconds(60);
         private Duration connectTimeout = Duration.ofSeconds(10);
         private long maxPendingBytes = Runtime.getRuntime().maxMemory() / 4;
@@ -269,6 +270,16 @@ public final class VarveClient implements AutoCloseable {
                     .map(Builder::checkEndpoint)
                     .distinct()
                     .toList();
+            return this;
+        }
+
+        /** Makes the client refuse nodes and a read fallback of any other cluster. By default, the first answer selects the cluster. */
+        public Builder clusterId(String clusterId) {
+            checkArgument(
+                    clusterId.matches("[0-9a-f]{16}"),
+                    "Cluster id '%s' is not 16 lowercase hexadecimal digits",
+                    clusterId);
+            this.clusterId = clusterId;
             return this;
         }
 
@@ -342,8 +353,8 @@ public final class VarveClient implements AutoCloseable {
                 closeActions.add(systemEnvironment::close);
                 clientEnvironment = systemEnvironment;
             }
-            OperationFactory.Options options =
-                    new OperationFactory.Options(endpoints, timeout, connectTimeout, maxPendingBytes, readFallback);
+            OperationFactory.Options options = new OperationFactory.Options(
+                    endpoints, timeout, connectTimeout, maxPendingBytes, readFallback, clusterId);
             return new VarveClient(
                     new Dispatcher(
                             new OperationFactory(options, clientEnvironment, clientTransport),

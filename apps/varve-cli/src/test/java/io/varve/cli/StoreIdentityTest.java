@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,44 @@ class StoreIdentityTest {
             node.close();
 
             assertThat(client.getDatabase("acme").getSnapshotAsync()).failsWithin(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void commandWithClusterIdRefusesOtherCluster() {
+        try (ObjectStore store = new FilesystemObjectStore(directory);
+                NodeServer node = startNode(store, OPTIONS);
+                VarveClient client = VarveClient.connect(node.getAddress())) {
+            List<String> command = List.of("db", "create", "acme", "--endpoints", node.getAddress());
+            CommandResult.runCommand(command, "--cluster-id", "0123456789abcdef", "--timeout", "1s")
+                    .assertExitCode(1);
+            CommandResult.runCommand(
+                            command, "--cluster-id", client.getClusterStatus().clusterId())
+                    .assertExitCode(0);
+        }
+    }
+
+    @Test
+    void clientRefusesCopyAtPathOfOriginal() throws IOException {
+        Path copy = createOtherStore(/* isCopy= */ true);
+        Path path = directory.resolve("original");
+        NodeOptions options =
+                NodeOptions.builder().storeUri(path.toUri().toString()).build();
+        try (ObjectStore store = new FilesystemObjectStore(path);
+                NodeServer node = startNode(store, options);
+                VarveClient client = VarveClient.connect(node.getAddress())) {
+            client.getDatabase("acme").getSnapshot();
+            node.close();
+            Files.move(path, directory.resolve("elsewhere"));
+            Files.move(copy, path);
+
+            try (ObjectStore copiedStore = new FilesystemObjectStore(path);
+                    NodeServer copiedNode =
+                            NodeServer.start(copiedStore, HostAndPort.fromString(node.getAddress()), null, options)) {
+                assertThat(client.getDatabase("acme").getSnapshotAsync())
+                        .as(copiedNode.getAddress())
+                        .failsWithin(Duration.ofSeconds(3));
+            }
         }
     }
 

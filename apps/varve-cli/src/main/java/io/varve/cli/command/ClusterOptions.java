@@ -26,6 +26,13 @@ public final class ClusterOptions {
     private String endpoints = DEFAULT_ENDPOINTS;
 
     @Option(
+            names = "--cluster-id",
+            paramLabel = "ID",
+            defaultValue = "${env:VARVE_CLUSTER_ID:-}",
+            description = "Refuses nodes of any other cluster. Default: VARVE_CLUSTER_ID.")
+    private String clusterId = "";
+
+    @Option(
             names = "--timeout",
             paramLabel = "DURATION",
             description = "Limit for each request, including its re-sends. Default: 30s.")
@@ -36,6 +43,11 @@ public final class ClusterOptions {
 
     List<String> getCredentialArguments() {
         return credentials.toArguments();
+    }
+
+    /** Returns an empty string if any cluster is accepted. */
+    String getClusterId() {
+        return clusterId;
     }
 
     public String getEndpoints() {
@@ -60,7 +72,8 @@ public final class ClusterOptions {
                             timeout,
                             timeout,
                             Long.MAX_VALUE,
-                            null),
+                            null,
+                            clusterId),
                     environment,
                     transport);
             try {
@@ -72,9 +85,7 @@ public final class ClusterOptions {
     }
 
     public VarveClient openClient() {
-        return newClientBuilder()
-                .endpoints(endpoints)
-                .credentials(credentials.getCredentials())
-                .build();
+        VarveClient.Builder builder = newClientBuilder().endpoints(endpoints).credentials(credentials.getCredentials());
+        return (clusterId.isEmpty() ? builder : builder.clusterId(clusterId)).build();
     }
 }

@@ -19,6 +19,9 @@ public record SentMutation(ClusterOptions cluster, Job job) {
             addOption(words, "--idempotency-key", identity.idempotencyKey());
         }
         addOption(words, "--endpoints", cluster.getEndpoints());
+        if (!cluster.getClusterId().isEmpty()) {
+            addOption(words, "--cluster-id", cluster.getClusterId());
+        }
         words.addAll(cluster.getCredentialArguments());
         if (database.startsWith("-")) {
             words.addAll(List.of("--", database));

@@ -33,7 +33,8 @@ public final class OperationFactory {
             Duration timeout,
             Duration connectTimeout,
             long maxPendingBytes,
-            @Nullable RequestHandler readFallback) {}
+            @Nullable RequestHandler readFallback,
+            String clusterId) {}
 
     /** A node never sheds a resolve, so without a limit the resolves of shed commits would displace the other commits. */
     private static final int MAX_SHED_RESOLVE_COUNT = 128;
@@ -50,7 +51,8 @@ public final class OperationFactory {
         DeadlineQueue deadlines = new DeadlineQueue(environment);
         ShardMap shardMap = new ShardMap(options.endpoints());
         EventLoop eventLoop = environment.newEventLoop();
-        Router router = new Router(shardMap, transport, options.readFallback(), deadlines, eventLoop);
+        Router router =
+                new Router(shardMap, transport, options.readFallback(), options.clusterId(), deadlines, eventLoop);
         context = new CallContext(
                 options,
                 environment,

@@ -11,10 +11,18 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** R17: binds a client to the cluster and the store of its first answer, for its lifetime. Thread-safe. */
+/** R17: binds a client to the cluster and the store of its first accepted answer, for its lifetime. Thread-safe. */
 final class ClusterBinding {
     /** Null before the first answer. Nodes of release 0.3.0 report no store id, and the cluster id only in their status. */
     private volatile @Nullable NodeIdentity identity;
+
+    /** Applies until the first answer. */
+    private final NodeIdentity expectedIdentity;
+
+    /** {@code clusterId} is empty if any cluster may answer first. */
+    ClusterBinding(String clusterId) {
+        expectedIdentity = NodeIdentity.newBuilder().setClusterId(clusterId).build();
+    }
 
     boolean isBound() {
         return identity != null;
@@ -99,7 +107,7 @@ final class ClusterBinding {
     }
 
     private NodeIdentity getIdentity() {
-        return Objects.requireNonNullElse(identity, NodeIdentity.getDefaultInstance());
+        return Objects.requireNonNullElse(identity, expectedIdentity);
     }
 
     private Response describeMismatch(String address) {

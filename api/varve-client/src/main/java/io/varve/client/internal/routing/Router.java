@@ -46,7 +46,7 @@ public final class Router {
 
     private final Transport transport;
     private final @Nullable ReadFallback readFallback;
-    private final ClusterBinding binding = new ClusterBinding();
+    private final ClusterBinding binding;
     private final NodeState fallbackNode = new NodeState("read fallback", /* isEndpoint= */ false);
     private final ShardMap shardMap;
     private final DeadlineQueue deadlines;
@@ -57,9 +57,11 @@ public final class Router {
             ShardMap shardMap,
             Transport transport,
             @Nullable RequestHandler readFallback,
+            String clusterId,
             DeadlineQueue deadlines,
             EventLoop eventLoop) {
         this.shardMap = shardMap;
+        this.binding = new ClusterBinding(clusterId);
         this.transport = transport;
         this.readFallback = readFallback == null ? null : new ReadFallback(readFallback);
         this.deadlines = deadlines;
