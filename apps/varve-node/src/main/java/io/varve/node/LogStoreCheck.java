@@ -2,6 +2,7 @@ package io.varve.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.server.Startup;
@@ -89,6 +90,7 @@ final class LogStoreCheck {
             try {
                 Startup.awaitResult(StoreProbe.verifyConditions(store, "probe/", new Random()), TIMEOUT);
                 checkDistinct(uri, store, checkedStores);
+                checkNoCluster(uri, store);
                 checkNoForeignSegment(uri, store, mainStore);
                 availableStores.put(uri, store);
             } catch (ConditionNotEnforcedException e) {
@@ -98,6 +100,15 @@ final class LogStoreCheck {
             }
             checkRemainingStores(mainStore, availableStores, uris.subList(1, uris.size()));
         }
+    }
+
+    /** That cluster's nodes would take the segments for their own, and fail to collect them. */
+    private static void checkNoCluster(String uri, ObjectStore store) {
+        checkArgument(
+                Startup.awaitResult(store.get(ClusterIdentity.KEY, ByteRange.all()), TIMEOUT)
+                        .isEmpty(),
+                "--log-store '%s' has the object 'cluster', so it is the main store of a cluster; use another bucket or prefix",
+                uri);
     }
 
     /** No erasure in a new or restored cluster would delete the segments of an earlier one. A stream's record precedes its segments. */

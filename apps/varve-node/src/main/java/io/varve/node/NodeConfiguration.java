@@ -59,6 +59,8 @@ public final class NodeConfiguration implements IParameterPreprocessor {
                 values.put(requireNonNull(keysByVariable.get(name)), value);
             }
         });
+        // picocli sets a boolean flag to the opposite of its default.
+        values.keySet().removeIf(key -> arguments.contains("--" + key));
         command.defaultValueProvider(
                 candidate -> candidate instanceof OptionSpec option ? values.get(getKey(option)) : null);
         return false;

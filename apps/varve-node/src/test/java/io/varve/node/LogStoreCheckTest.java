@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.filesystem.FilesystemObjectStore;
@@ -56,6 +57,20 @@ class LogStoreCheckTest {
                     .putIfAbsent(StreamLayout.getRecordKey(1), ByteBuffer.allocate(100))
                     .join();
             LogStoreCheck.checkLogStores("file:///main", mainStore, uris);
+        }
+    }
+
+    @Test
+    void refusesMainStoreOfAnotherCluster(@TempDir Path directory) {
+        try (ObjectStore mainStore = new MemoryObjectStore();
+                ObjectStore otherStore = new FilesystemObjectStore(directory)) {
+            otherStore
+                    .putIfAbsent(ClusterIdentity.KEY, ByteBuffer.allocate(100))
+                    .join();
+
+            assertThatThrownBy(() -> LogStoreCheck.checkLogStores(
+                            "file:///main", mainStore, List.of(directory.toUri().toString())))
+                    .hasMessageContaining("has the object 'cluster'");
         }
     }
 }

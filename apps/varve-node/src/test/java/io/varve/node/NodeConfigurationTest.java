@@ -28,6 +28,21 @@ class NodeConfigurationTest {
     }
 
     @Test
+    void flagDoesNotInvertConfiguredBoolean() {
+        CommandLine commandLine = new CommandLine(new NodeCommand());
+        commandLine
+                .getCommandSpec()
+                .preprocessor(new NodeConfiguration(
+                        Map.of("VARVE_NODE_INSECURE", "true", "VARVE_NODE_ADOPT_ZONAL_LOG", "true")));
+        commandLine.parseArgs("--store=file:///data", "--insecure", "--adopt-zonal-log=false");
+
+        assertThat(Stream.of("--insecure", "--adopt-zonal-log")
+                        .<Object>map(name ->
+                                commandLine.getCommandSpec().findOption(name).getValue()))
+                .containsExactly(true, false);
+    }
+
+    @Test
     void unknownKeysAreRefused() {
         assertThatThrownBy(() -> parseOptions("ledger_retention=1d", Map.of()))
                 .hasMessageContainingAll("'ledger_retention'", "ledger-retention");

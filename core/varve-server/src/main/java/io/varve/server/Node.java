@@ -89,7 +89,7 @@ public final class Node implements RequestHandler, MonitoredNode {
 
         loop = new ControlLoop(
                 environment, runtime.controlLoop(), peerVerifier.wrapTransport(runtime.controlTransport()));
-        TimedStore timedStore = new TimedStore(runtime.store(), loop);
+        TimedStore timedStore = new TimedStore(new DeletionGuard(runtime.store(), identity.format()), loop);
         store = new StoreClient(
                 timedStore, identity.format(), environment, ZoneOpener.forStore(runtime.store(), location));
         aliases = new StoreAliases(store, location);

@@ -9,6 +9,7 @@ import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import io.varve.storage.internal.FingerprintedStore;
+import io.varve.storage.internal.ReplaceableStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A durable store in one directory of a local POSIX filesystem, which any number of processes may share. */
-public final class FilesystemObjectStore implements ObjectStore, FingerprintedStore {
+public final class FilesystemObjectStore implements ObjectStore, FingerprintedStore, ReplaceableStore {
     private static final int THREAD_COUNT = 32;
     private static final int MAX_QUEUED_OPERATIONS = 16_384;
     private static final int TIMEOUT_SECONDS = 60;
@@ -91,6 +92,11 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
     @Override
     public CompletableFuture<String> readFingerprint(String key) {
         return submitOperation("read of the inode numbers", identity::readFingerprint);
+    }
+
+    @Override
+    public void allowReplacement() {
+        identity.allowReplacement();
     }
 
     interface Operation<T> {

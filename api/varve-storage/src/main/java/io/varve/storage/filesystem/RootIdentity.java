@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +25,39 @@ final class RootIdentity {
     /** Distinguishes a new store with the same inode number. */
     private final AtomicReference<@Nullable Object> id = new AtomicReference<>();
 
+    private volatile boolean allowsReplacement;
+
+    /** The device of the first verified root, if a replacement is allowed. */
+    private volatile @Nullable Object device;
+
     RootIdentity(Path root) {
         this.root = root;
     }
 
+    void allowReplacement() {
+        allowsReplacement = true;
+    }
+
     void verifyRoot() throws IOException {
-        verifyProperty(inode, () -> Files.getAttribute(root, "unix:ino"));
-        verifyProperty(id, () -> ByteBuffer.wrap(Files.readAllBytes(root.resolve(ID_FILE_NAME))));
+        try {
+            verifyProperty(inode, () -> Files.getAttribute(root, "unix:ino"));
+            verifyProperty(id, () -> ByteBuffer.wrap(Files.readAllBytes(root.resolve(ID_FILE_NAME))));
+        } catch (IOException e) {
+            // The mount point of an absent volume, which may return with data that an erasure awaits, is on another
+            // device.
+            if (device != null && Objects.equals(device, findDevice())) {
+                inode.set(null);
+                id.set(null);
+            }
+            throw e;
+        }
+        if (allowsReplacement && device == null) {
+            device = findDevice();
+        }
+    }
+
+    private @Nullable Object findDevice() throws IOException {
+        return Files.isDirectory(root) ? Files.getAttribute(root, "unix:dev") : null;
     }
 
     /** The root directories of two volumes often have the same inode number. */

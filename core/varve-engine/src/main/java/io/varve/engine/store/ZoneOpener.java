@@ -2,6 +2,7 @@ package io.varve.engine.store;
 
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
+import io.varve.storage.internal.ReplaceableStore;
 import java.net.URI;
 
 /** Opens the zonal stores that log streams name. A main store implements it to replace the adapters, as in a simulation. */
@@ -36,6 +37,14 @@ public interface ZoneOpener {
     }
 
     static ZoneOpener forStore(ObjectStore mainStore) {
-        return mainStore instanceof ZoneOpener opener ? opener : uri -> ObjectStores.open(URI.create(uri));
+        return mainStore instanceof ZoneOpener opener ? opener : ZoneOpener::openAdapter;
+    }
+
+    private static ObjectStore openAdapter(String uri) {
+        ObjectStore store = ObjectStores.open(URI.create(uri));
+        if (store instanceof ReplaceableStore replaceable) {
+            replaceable.allowReplacement();
+        }
+        return store;
     }
 }

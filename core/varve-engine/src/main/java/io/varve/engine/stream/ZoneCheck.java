@@ -35,14 +35,17 @@ final class ZoneCheck {
         // If two zones are one store, the check that starts later finds the other's marker.
         zones.stream()
                 .filter(other -> other.marker() != zone.marker())
-                .forEach(other -> checks.add(requireAbsent(zone.store(), other.getMarkerKey(), other.uri())));
+                .forEach(other -> checks.add(requireAbsent(
+                        zone.store(), other.getMarkerKey(), "It is the same store as '" + other.uri() + "'")));
         if (!probedUris.contains(zone.uri())) {
             checks.add(StoreProbe.verifyConditions(
                             zone.store().getStore(),
                             "probe/",
                             mainStore.getEnvironment().getRandom())
                     .runAfterBoth(
-                            requireAbsent(mainStore, zone.getMarkerKey(), "--store"),
+                            CompletableFuture.allOf(
+                                    requireAbsent(mainStore, zone.getMarkerKey(), "It is the same store as '--store'"),
+                                    requireAbsent(zone.store(), "cluster", "It is the main store of a cluster")),
                             () -> probedUris.add(zone.uri())));
         }
         CompletableFuture<Void> result = CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));
@@ -60,11 +63,11 @@ final class ZoneCheck {
         });
     }
 
-    private static CompletableFuture<Void> requireAbsent(StoreClient store, String markerKey, String otherStore) {
-        return store.readObject(markerKey, ByteRange.all(), Priority.FOREGROUND, StoredObject::token)
+    private static CompletableFuture<Void> requireAbsent(StoreClient store, String key, String message) {
+        return store.readObject(key, ByteRange.all(), Priority.FOREGROUND, StoredObject::token)
                 .thenAccept(token -> {
                     if (token.isPresent()) {
-                        throw new StorageException("It is the same store as '" + otherStore + "'", null);
+                        throw new StorageException(message, null);
                     }
                 });
     }

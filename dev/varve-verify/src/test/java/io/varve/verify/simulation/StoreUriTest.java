@@ -69,4 +69,17 @@ class StoreUriTest {
         assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0")))
                 .isNull();
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "A new client without a cluster id knows only addresses",
+            withExceptions = AssertionError.class)
+    void newClientSkipsOtherClusterAtFirstEndpoint() {
+        fixture.startNode("b", "staging");
+        fixture.createDatabases("b:7400");
+
+        fixture.commitToAll(fixture.newClientBuilder("b:7400,a:7400").build());
+
+        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+    }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.BackupReport;
+import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.v1.Response;
 import io.varve.simulator.FaultKind;
@@ -13,6 +14,7 @@ import io.varve.simulator.Operation;
 import io.varve.storage.WriteResult;
 import io.varve.storage.memory.MemoryObjectStore;
 import io.varve.testkit.VirtualStore;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -58,6 +60,16 @@ final class ZoneFailureTest extends StreamTestBase {
                 .mapWriteReplies(reply -> reply instanceof WriteResult.Applied
                         ? reply
                         : new WriteResult.Applied("token", OptionalLong.empty()));
+        assertLeadsWithoutZones(0);
+    }
+
+    @Test
+    void mainStoreOfAnotherClusterIsNotChosen() {
+        zones.getStores()
+                .get(0)
+                .getObjects()
+                .putIfAbsent(ClusterIdentity.KEY, ByteBuffer.allocate(1))
+                .join();
         assertLeadsWithoutZones(0);
     }
 

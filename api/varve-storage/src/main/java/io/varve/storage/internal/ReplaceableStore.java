@@ -1,0 +1,6 @@
+package io.varve.storage.internal;
+
+/** An adapter that refuses an empty replacement of its store, unless its caller detects such a loss, as it does for a zone (S8). */
+public interface ReplaceableStore {
+    void allowReplacement();
+}

@@ -1,0 +1,113 @@
+package io.varve.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.client.RejectedException;
+import io.varve.client.VarveClient;
+import io.varve.protocol.RequestHandler;
+import io.varve.protocol.v1.NodeIdentity;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.PartitionedObjectStore;
+import io.varve.storage.WriteResult;
+import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Another cluster has the bucket, the endpoint or the read fallback that a process was configured with. */
+class ReplacedClusterTest implements Scenario {
+    private final MultiStoreFixture fixture = new MultiStoreFixture();
+
+    @Test
+    void nodeOfFormerClusterDeletesNothingInItsBucket() {
+        RunningNode other = fixture.startNode("b", "restored");
+        fixture.commitToAll(fixture.createDatabases("b:7400"));
+        fixture.runSeconds(5);
+        fixture.stopNode(other);
+        fixture.stopNode(startCluster("a", "production"));
+        fixture.startNode("a", "production");
+        fixture.commitToAll(fixture.newClientBuilder("a:7400").build());
+        fixture.runSeconds(5);
+
+        fixture.getStore("production")
+                .getObjects()
+                .delete(fixture.listKeys("production"))
+                .join();
+        fixture.copyStore("restored", "production");
+        fixture.runSeconds(60);
+
+        assertThat(fixture.listKeys("production")).containsAll(fixture.listKeys("restored"));
+    }
+
+    @Test
+    void clientThatReadOnlyItsFallbackCommitsNothingToOtherCluster() {
+        RunningNode stale = startCluster("b", "stale");
+        VarveClient client = fixture.newClientBuilder("a:7400")
+                .readFallback(newReader(stale))
+                .build();
+        fixture.environment.await(client.getDatabase("tenant0").getSnapshotAsync());
+        startCluster("a", "production");
+
+        Throwable failure = fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0"));
+
+        assertThat(fixture.readVersions("a:7400")).containsOnly(0L);
+        assertThat(failure).isInstanceOf(RejectedException.class);
+    }
+
+    @Test
+    void clientWithClusterIdIgnoresStaleFallback() {
+        RunningNode stale = startCluster("b", "stale");
+        RunningNode node = startCluster("a", "production");
+        String clusterId = node.node().getStatus().getClusterId();
+        fixture.stopNode(node);
+        VarveClient client = fixture.newClientBuilder("a:7400")
+                .clusterId(clusterId)
+                .readFallback(newReader(stale))
+                .build();
+
+        assertThat(fixture.awaitFailure(client.getDatabase("tenant0").getSnapshotAsync()))
+                .isNotNull();
+
+        fixture.startNode("a", "production");
+        fixture.commitToAll(client);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+    }
+
+    @Test
+    void clientWithClusterIdSkipsOtherClusterAtFirstEndpoint() {
+        startCluster("b", "staging");
+        String clusterId = startCluster("a", "production").node().getStatus().getClusterId();
+
+        fixture.commitToAll(
+                fixture.newClientBuilder("b:7400,a:7400").clusterId(clusterId).build());
+
+        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+        assertThat(fixture.readVersions("b:7400")).containsOnly(0L);
+    }
+
+    @Test
+    void serverWithDiskFromBeforeNodeStartConfirmsNoWrite() {
+        ObjectStore server = fixture.getStore("production").getObjects();
+        ObjectStore store = new PartitionedObjectStore(List.of(server));
+        store.putIfAbsent("nodes/a", ByteBuffer.allocate(1)).join();
+        server.delete(fixture.listKeys("production")).join();
+
+        assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    /** Like a store reader, the result names only its cluster. */
+    private static RequestHandler newReader(RunningNode node) {
+        return request -> node.node()
+                .handle(request)
+                .thenApply(response -> response.toBuilder()
+                        .setResponder(NodeIdentity.newBuilder()
+                                .setClusterId(response.getResponder().getClusterId()))
+                        .build());
+    }
+
+    private RunningNode startCluster(String host, String uri) {
+        RunningNode node = fixture.startNode(host, uri);
+        fixture.createDatabases(host + ":7400");
+        return node;
+    }
+}
