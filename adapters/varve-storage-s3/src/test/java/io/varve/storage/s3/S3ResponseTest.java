@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import io.varve.storage.ByteRange;
+import io.varve.storage.ConnectionAffinity;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
-import io.varve.storage.internal.ConnectionAffinity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,13 +2,13 @@ package io.varve.storage.filesystem;
 
 import io.varve.storage.ByteRange;
 import io.varve.storage.DeleteResult;
+import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StorageException;
 import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
-import io.varve.storage.internal.FingerprintedStore;
 import io.varve.storage.internal.ReplaceableStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;

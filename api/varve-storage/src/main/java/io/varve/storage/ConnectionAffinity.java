@@ -1,6 +1,5 @@
-package io.varve.storage.internal;
+package io.varve.storage;
 
-import io.varve.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
