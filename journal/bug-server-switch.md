@@ -1,0 +1,26 @@
+# A node acknowledged commits on a server that an endpoint had switched to
+
+**Found by** the author of [the fix for a server that restarts empty](bug-server-restarts-empty.md), as what that fix left open.
+
+**Symptom.** A gateway sent a busy node's requests to an empty server, or to one with an old disk. The node acknowledged commits there, and the store lacked them once the gateway switched back.
+
+**Cause.** A reply was withheld only after a silence. The check also read an object that an old disk has too.
+
+**Fix.** R30, in `ServerMarker` and `MarkedServer`. A reply counts only if a later read finds a one-byte object that this node wrote. Each marker is confirmed by a read of its predecessor,
+so all are on one server, and a server that has the latest has all earlier writes of the node. Three details are needed:
+
+- The read follows the reply. One beside the write can reach the old server while the write reaches the new one.
+- It uses the connection of the write. After a change of a DNS record, old connections still lead to the old server.
+- A read-back settles a write (R1), so a read of an unconfirmed key is checked too.
+
+Rejected by argument: checking only each new connection, which misses an HTTP gateway. One shared counter, because MinIO locks a key for 30 s when a writer is cut off, which would stall every node.
+The stream record as the marker, because it is on only one server of a partitioned store. A slow marker key would stall all writes, so a listing hedges its read after 100 to 200 ms.
+
+**What no check can close.** A disk that has the node's latest marker lacks at most about a second of its writes, and passes. A node that starts on an old disk has only that disk as its input, which was a valid store once.
+A gateway that alternates between two servers can send a write to one and its check to the other. In each case the store has broken its contract of durable writes.
+
+**Tests.** `SwitchedServerTest`: its three cases of an empty server failed without the fix, and that of an old disk waits for a marker, so it only timed out. It replaces the expected failure in `VerifiedServerTest`.
+`S3ResponseTest.leasedConnectionServesNoOtherRequest`, and a rule mutation.
+
+**Cost.** Only for a node on S3 with an `endpoint`, which includes the simulator: one read after each write, listing and deletion, and one write, read and deletion a second for each server while it writes.
+A node that cannot read cannot commit. A node that is killed leaves its markers, of one byte each.
