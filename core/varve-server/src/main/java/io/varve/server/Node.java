@@ -119,6 +119,7 @@ public final class Node implements RequestHandler, MonitoredNode {
                 .setStoreId(storeId)
                 .build();
         streams = context.streams();
+        streams.setLegacyPeerCheck(knownNodes::hasLegacyMember);
         coordinator = new Coordinator(
                 loop,
                 peerVerifier.wrapTransport(runtime.dataTransport()),
