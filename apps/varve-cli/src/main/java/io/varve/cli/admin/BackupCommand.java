@@ -91,12 +91,18 @@ public final class BackupCommand {
             if (database != null) {
                 RequestValidator.validateName("Database name", database);
             }
-            try (ObjectStore source = StoreOptions.openStore(store.findStoreUri());
+            URI sourceUri = store.findStoreUri();
+            try (ObjectStore source = StoreOptions.openStore(sourceUri);
                     ObjectStore backup = StoreOptions.openStore(requireNonNull(backupUri))) {
                 runTransfer(
                         "Backup",
                         (environment, progress) -> Backup.createBackup(
-                                source, backup, Objects.requireNonNullElse(database, ""), environment, progress));
+                                source,
+                                sourceUri.toString(),
+                                backup,
+                                Objects.requireNonNullElse(database, ""),
+                                environment,
+                                progress));
             }
         }
     }

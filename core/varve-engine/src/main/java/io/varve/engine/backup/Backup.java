@@ -10,6 +10,7 @@ import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.StoreClock;
+import io.varve.engine.store.StoreLocation;
 import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
@@ -22,13 +23,26 @@ import java.util.concurrent.TimeUnit;
 public final class Backup {
     private Backup() {}
 
-    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. {@code database} is empty for the whole cluster. */
+    /** Like the other overload, for a source that has no URI. */
     public static CompletableFuture<BackupReport> createBackup(
             ObjectStore source,
             ObjectStore destination,
             String database,
             Environment environment,
             BackupProgress progress) {
+        return createBackup(source, "", destination, database, environment, progress);
+    }
+
+    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. {@code database} is empty for the whole cluster. */
+    public static CompletableFuture<BackupReport> createBackup(
+            ObjectStore source,
+            String sourceUri,
+            ObjectStore destination,
+            String database,
+            Environment environment,
+            BackupProgress progress) {
+        // The query has settings and the endpoint, which differ between the hosts that reach one store.
+        String location = StoreLocation.resolveUri(sourceUri).replaceFirst("/?(\\?.*)?$", "");
         long startTimeMillis = environment.currentTimeMillis();
         return ClusterIdentity.read(source, environment)
                 .thenCompose(stored -> {
@@ -42,6 +56,7 @@ public final class Backup {
                                     transfer,
                                     BackupFooter.newBuilder()
                                             .setDatabase(database)
+                                            .setSourceLocation(location)
                                             .setStartTimeMs(startTimeMillis)
                                             .setShardCount(identity.shardCount())
                                             .build()));
@@ -62,7 +77,7 @@ public final class Backup {
                                 transfer.cache())
                         .readLatest(view -> Databases.getDatabase(view, database));
         return nameCheck
-                .thenCompose(ignored -> BackupHead.beginRun(transfer, database))
+                .thenCompose(ignored -> BackupHead.beginRun(transfer, database, description.getSourceLocation()))
                 .thenCompose(head -> {
                     BackupFooter.Builder next = head.footer().toBuilder().mergeFrom(description);
                     next.setStartTimeMs(next.getStartTimeMs() - measureClockLeadMillis(transfer.destination()));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One version of the object that names the complete backup of a store. {@code format} has the source's cluster id. */
 record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
     private static final String KEY = ClusterIdentity.BACKUP_KEY;
+    private static final String SUPERSEDED_MESSAGE = "Another backup to the same destination has superseded this one";
 
     static CompletableFuture<Optional<BackupHead>> readHead(ObjectStore store, Environment environment, String key) {
         StoreClient client = new StoreClient(store, new ObjectFormat(0), environment);
@@ -43,11 +44,12 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
     }
 
     /** Takes the next run number, after which no earlier run can publish. {@code database} is empty for the cluster. */
-    static CompletableFuture<BackupHead> beginRun(Transfer transfer, String database) {
+    static CompletableFuture<BackupHead> beginRun(Transfer transfer, String database, String sourceLocation) {
         StoreClient store = transfer.destination();
         return readHead(store.getStore(), store.getEnvironment(), KEY).thenCompose(previous -> {
             BackupFooter.Builder next = previous.map(head -> head.footer.toBuilder())
-                    .orElseGet(() -> BackupFooter.newBuilder().setDatabase(database));
+                    .orElseGet(() ->
+                            BackupFooter.newBuilder().setDatabase(database).setSourceLocation(sourceLocation));
             next.setStartedRun(next.getStartedRun() + 1)
                     .setNonce(store.getEnvironment().getRandom().nextLong());
             if (previous.isEmpty()) {
@@ -61,6 +63,12 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     next.getDatabase().equals(database),
                     "The destination holds a backup of %s; use another URI",
                     next.getDatabase().isEmpty() ? "the whole cluster" : "database '" + next.getDatabase() + "'");
+            checkState(
+                    next.getSourceLocation().isEmpty()
+                            || next.getSourceLocation().equals(sourceLocation),
+                    "The destination holds a backup of '%s', which is another copy of this cluster's store '%s'; use another URI",
+                    next.getSourceLocation(),
+                    sourceLocation);
             return store.readObject(ClusterIdentity.KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
                     .thenCompose(identity -> {
                         checkNoCluster(identity.isPresent(), ClusterIdentity.KEY);
@@ -76,11 +84,24 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
 
     /** Atomically replaces the previous backup with this run's. */
     CompletableFuture<BackupFooter> publishRun(Transfer transfer, BackupFooter.Builder next) {
-        transfer.progress().recordEffect();
-        return writeHead(
-                        transfer,
-                        token,
-                        next.setPublishedRun(footer.getStartedRun()).build())
+        // MinIO applies a swap to an absent key, so the swap alone would not notice an emptied destination.
+        return transfer.destination()
+                .readObject(KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
+                .thenCompose(stored -> {
+                    checkState(
+                            stored.isPresent(),
+                            "The destination's object '%s' was deleted during the backup; empty the destination, and run the command again",
+                            KEY);
+                    checkState(stored.get().equals(token), SUPERSEDED_MESSAGE);
+                    return transfer.requiredKeys().verifyStored(transfer.destination());
+                })
+                .thenCompose(ignored -> {
+                    transfer.progress().recordEffect();
+                    return writeHead(
+                            transfer,
+                            token,
+                            next.setPublishedRun(footer.getStartedRun()).build());
+                })
                 .thenApply(BackupHead::footer);
     }
 
@@ -90,7 +111,6 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                 .thenApply(newToken -> new BackupHead(
                         transfer.destination().getFormat(),
                         footer,
-                        newToken.orElseThrow(() -> new IllegalStateException(
-                                "Another backup to the same destination has superseded this one"))));
+                        newToken.orElseThrow(() -> new IllegalStateException(SUPERSEDED_MESSAGE))));
     }
 }

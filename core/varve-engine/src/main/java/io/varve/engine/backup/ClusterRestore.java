@@ -29,6 +29,7 @@ import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Environment;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -111,6 +112,7 @@ public final class ClusterRestore {
                                 StreamFooter.getDefaultInstance().toByteString())))
                 .thenCompose(ignored -> forEachImage(transfer, backup, ClusterRestore::copyShard))
                 .thenCompose(ignored -> forEachImage(transfer, backup, ClusterRestore::writeCheckpoint))
+                .thenCompose(ignored -> transfer.requiredKeys().verifyStored(transfer.destination()))
                 .thenCompose(ignored -> transfer.writeObject(
                         ClusterIdentity.KEY,
                         new ObjectContent(
@@ -119,7 +121,14 @@ public final class ClusterRestore {
                                 ClusterFooter.newBuilder()
                                         .setShardCount(backup.getShardCount())
                                         .build()
-                                        .toByteString())));
+                                        .toByteString())))
+                .thenCompose(ignored -> transfer.destination()
+                        .readObject(
+                                ShardLayout.getRootKey(0), ByteRange.all(), Priority.BACKGROUND, StoredObject::token))
+                .thenAccept(root -> checkState(
+                        root.isPresent(),
+                        "The destination has lost the object '%s' during the run; empty it, and run the command again",
+                        ShardLayout.getRootKey(0)));
     }
 
     /** A node initializes a store with the same create, and stops at a root that has an epoch. So only one of the two continues. */
@@ -140,10 +149,13 @@ public final class ClusterRestore {
                                 ByteRange.all(),
                                 Priority.BACKGROUND,
                                 root -> ObjectFormat.detectFormat(key, root)))
-                .thenAccept(
-                        format -> checkState(
-                                format.equals(Optional.of(transfer.destination().getFormat())),
-                                "A node has created a cluster in the destination store; stop the nodes, and restore into an empty store"));
+                .thenCompose(format ->
+                        format.equals(Optional.of(transfer.destination().getFormat()))
+                                ? CompletableFuture.completedFuture(null)
+                                : transfer.deleteObjects(List.of(MARKER_KEY)).thenRun(() -> {
+                                    throw new IllegalStateException(
+                                            "A node has created a cluster in the destination store; stop the nodes, and restore into an empty store");
+                                }));
     }
 
     private static CompletableFuture<Void> forEachImage(
@@ -178,6 +190,11 @@ public final class ClusterRestore {
                     return writer.flushFrozenTable();
                 })
                 .whenComplete((ignored, error) -> writer.close())
+                .thenRun(() -> {
+                    IndexWriter.getFiles(index.getManifest())
+                            .forEach(name -> transfer.requiredKeys().addKey(image.getKey(name)));
+                    transfer.requiredKeys().addKey(ShardLayout.getRootKey(image.shard));
+                })
                 .thenCompose(ignored -> writeRoot(
                         new ShardLog(store, image.shard),
                         epoch,

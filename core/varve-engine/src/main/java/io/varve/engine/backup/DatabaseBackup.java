@@ -81,7 +81,7 @@ final class DatabaseBackup {
         return findIntactPage(hash)
                 .thenCompose(intactKey -> {
                     if (intactKey.isPresent()) {
-                        transfer.progress().recordReuse();
+                        transfer.recordReuse(intactKey.get());
                         return completedFuture(intactKey.get());
                     }
                     String key = PAGE_PREFIX + hash + "-" + head.footer().getStartedRun();

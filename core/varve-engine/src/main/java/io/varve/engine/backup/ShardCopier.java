@@ -111,7 +111,7 @@ final class ShardCopier {
             Supplier<CompletableFuture<ObjectContent>> copyReader) {
         neededKeys.add(key);
         if (verifiedKeys.contains(key)) {
-            transfer.progress().recordReuse();
+            transfer.recordReuse(key);
             return completedFuture(null);
         }
         Supplier<CompletableFuture<Void>> copy = () -> storedKeys.contains(key)
@@ -130,7 +130,7 @@ final class ShardCopier {
                     content.isPresent(),
                     "The destination's object '%s' differs from the source's. If it is damaged, delete it there and run the command again; if it is from another copy of the store, use another URI",
                     key);
-            transfer.progress().recordReuse();
+            transfer.recordReuse(key);
         });
     }
 

@@ -31,6 +31,7 @@ record Transfer(
         StoreClient destination,
         IndexCache cache,
         BackupProgress progress,
+        RequiredKeys requiredKeys,
         ConcurrencyLimiter largeCopyLimiter) {
     static final long INDEX_CACHE_BYTES = 64 << 20;
     /** Bounds the memory of the copies in progress. */
@@ -49,6 +50,7 @@ record Transfer(
                 destination.newChild(source.getEventLoop()),
                 new IndexCache(INDEX_CACHE_BYTES, source.getEnvironment()),
                 progress,
+                new RequiredKeys(),
                 new ConcurrencyLimiter(PARALLEL_LARGE_COPY_COUNT, source.getEventLoop()));
         return completedFuture(transfer)
                 .thenComposeAsync(action, source.getEventLoop())
@@ -71,6 +73,7 @@ record Transfer(
                                     destination.newChild(eventLoop),
                                     cache,
                                     progress,
+                                    requiredKeys,
                                     largeCopyLimiter))
                             .thenComposeAsync(child -> action.apply(child, shard), eventLoop);
                 },
@@ -87,8 +90,14 @@ record Transfer(
     CompletableFuture<Void> writeObject(String key, ObjectContent content) {
         return tryWriteObject(key, null, content).thenAccept(token -> {
             checkState(token.isPresent(), "The destination already has an object '%s' with other content", key);
+            requiredKeys.addKey(key);
             progress.recordCopy((long) content.body().size() + content.footer().size() + ObjectFormat.TRAILER_BYTES);
         });
+    }
+
+    void recordReuse(String key) {
+        requiredKeys.addKey(key);
+        progress.recordReuse();
     }
 
     /** Creates {@code key}, or replaces its version {@code token}. The result is empty if that condition fails. */

@@ -41,7 +41,16 @@ public final class DatabaseExport {
     /** A caller's key has no control character. */
     private static final String HASHED_KEY_PREFIX = "\t";
 
+    /** Release 0.3.0 would import a hashed key and never find it. It refuses this index. */
+    private static final int HASHED_KEY_FAMILY_INDEX = 100;
+
     private DatabaseExport() {}
+
+    static Family getFamily(BackupPage.Entry entry) {
+        return entry.getFamilyIndex() == HASHED_KEY_FAMILY_INDEX
+                ? Family.IDEMPOTENCY_KEYS
+                : FAMILIES.get(entry.getFamilyIndex());
+    }
 
     /** Returns the latest commit time of {@code name} and a sample of its shard's other databases. */
     public static long findRecentCommitTimeMillis(IndexView view, String name) {
@@ -112,7 +121,8 @@ public final class DatabaseExport {
                     .getReceipt();
             if (receipt.getVersion() < firstVersion) {
                 String key = Keys.decodeName(entry.getKeySuffix().toByteArray(), 0);
-                entry.setKeySuffix(ByteString.copyFrom(
+                entry.setFamilyIndex(HASHED_KEY_FAMILY_INDEX)
+                        .setKeySuffix(ByteString.copyFrom(
                                 Keys.encode(key.startsWith(HASHED_KEY_PREFIX) ? key : hashKey(key))))
                         .setValue(KeyEntry.newBuilder()
                                 .setReceipt(receipt.toBuilder().clearJob())
@@ -231,10 +241,10 @@ public final class DatabaseExport {
     }
 
     private static boolean isBlock(BackupPage.Entry entry) {
-        return GarbageScan.BLOCK_FAMILIES.contains(FAMILIES.get(entry.getFamilyIndex()));
+        return GarbageScan.BLOCK_FAMILIES.contains(getFamily(entry));
     }
 
     private static LocatedBlock decodeBlock(BackupPage.Entry entry) {
-        return Blocks.decodeBlock(FAMILIES.get(entry.getFamilyIndex()), entry.getValue());
+        return Blocks.decodeBlock(getFamily(entry), entry.getValue());
     }
 }

@@ -225,7 +225,7 @@ public final class DatabaseImport {
                 content.getFutureRequestIdsList().forEach(id -> ledger.recordUnknownOutcome(RequestId.parse(id)));
             }
             for (BackupPage.Entry entry : content.getEntriesList()) {
-                Family family = DatabaseExport.FAMILIES.get(entry.getFamilyIndex());
+                Family family = DatabaseExport.getFamily(entry);
                 checkPage(
                         page,
                         (family == Family.DATABASES) == (database == null),

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.BackupReport;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.testkit.StoreConnection;
@@ -25,6 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +59,70 @@ class BackupDestinationTest extends BackupTestBase {
         backupTestbed.store().getObjects().delete(List.of(key)).join();
         createBackup("");
         assertHealthy(restoreCluster(fixture, backupTestbed));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", DATABASE})
+    void publishesNothingAfterTheDestinationHasLostANewObject(String scope) {
+        leader.execute(fixture.newCommit("first"));
+        createBackup(scope);
+        Set<String> earlierKeys = readObjects(backupTestbed).keySet();
+        replaceTable(fixture, leader);
+
+        CompletableFuture<BackupReport> backup = Backup.createBackup(
+                fixture.connectStore(),
+                backupTestbed.connectStore("backup"),
+                scope,
+                fixture.environment,
+                newProgress());
+        loseNextObjects(backupTestbed, key -> !earlierKeys.contains(key));
+
+        assertThatThrownBy(() -> fixture.environment.await(backup)).hasMessageContaining("The destination has lost");
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        assertThat(leader.readTable("copy", 1)).containsExactly("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"streams/", "/data/", "/index/1-"})
+    void restoreCreatesNoClusterAfterTheDestinationHasLostAnObject(String directory) {
+        replaceTable(fixture, leader);
+        createBackup("");
+        Set<String> backupKeys = readObjects(backupTestbed).keySet();
+        Testbed destination = ClusterBackupTest.newTestbed(fixture);
+
+        CompletableFuture<BackupReport> restore =
+                startRestore(fixture, backupTestbed, destination.connectStore("restore"));
+        loseNextObjects(
+                destination, key -> key.contains(directory) && !(key.contains("/index/") && backupKeys.contains(key)));
+
+        assertThatThrownBy(() -> fixture.environment.await(restore)).hasMessageContaining("The destination has lost");
+        assertThat(readObjects(destination)).doesNotContainKey("cluster");
+    }
+
+    private void loseNextObjects(Testbed testbed, Predicate<String> filter) {
+        fixture.environment.runUntil(
+                () -> readObjects(testbed).keySet().stream().anyMatch(filter), Duration.ofMinutes(1));
+        testbed.store()
+                .getObjects()
+                .delete(readObjects(testbed).keySet().stream().filter(filter).toList())
+                .join();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", DATABASE})
+    void copyThatContinuesTheBackupDoesNotReplaceIt(String scope) {
+        Consumer<String> backUpFrom = uri -> fixture.environment.await(Backup.createBackup(
+                fixture.connectStore(),
+                uri,
+                backupTestbed.connectStore("backup"),
+                scope,
+                fixture.environment,
+                newProgress()));
+        backUpFrom.accept("s3://production/varve?region=eu-west-1");
+
+        assertThatThrownBy(() -> backUpFrom.accept("s3://staging/varve?region=eu-west-1"))
+                .hasMessageContaining("holds a backup of 's3://production/varve'");
+        backUpFrom.accept("s3://production/varve/?endpoint=http://gateway:9000");
     }
 
     @Test

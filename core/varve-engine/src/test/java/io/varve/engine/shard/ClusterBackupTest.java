@@ -253,6 +253,40 @@ class ClusterBackupTest {
     }
 
     @Test
+    void refusesToPublishInADestinationThatWasEmptied() {
+        StoreConnection destination = backupTestbed.connectStore("backup");
+        destination.holdRequests("put .*/snapshot/.*");
+        CompletableFuture<BackupReport> backup = startBackup(source, destination);
+        source.environment.runFor(Duration.ofSeconds(2));
+        backupTestbed
+                .store()
+                .getObjects()
+                .delete(List.copyOf(readObjects(backupTestbed).keySet()))
+                .join();
+        // MinIO confirms the swap of an absent key.
+        destination.mapWriteReplies(reply -> new WriteResult.Applied("token", OptionalLong.empty()));
+        destination.releaseRequests();
+
+        assertThatThrownBy(() -> source.environment.await(backup)).hasMessageContaining("'backup' was deleted");
+    }
+
+    @Test
+    void restoreThatLosesToANodeLeavesNoMarker() {
+        createBackup();
+        Testbed destination = newTestbed(source);
+        StoreConnection connection = destination.connectStore("restore");
+        connection.holdRequests("put restore");
+        CompletableFuture<BackupReport> restore = startRestore(source, backupTestbed, connection);
+        source.environment.runFor(Duration.ofSeconds(1));
+        source.environment.await(ClusterIdentity.readOrCreate(destination.connectStore("node"), source.environment, 1));
+        connection.releaseRequests();
+
+        assertThatThrownBy(() -> source.environment.await(restore))
+                .hasMessageContaining("A node has created a cluster");
+        assertThat(readObjects(destination)).containsOnlyKeys("cluster", "shards/0/root");
+    }
+
+    @Test
     void refusesDamagedObjectsAndUsedStores() {
         replaceTable(source, leader);
         String key = leader.locateFirstBlock();

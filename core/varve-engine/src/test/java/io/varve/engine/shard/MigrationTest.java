@@ -13,11 +13,15 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens a store that release 0.1.0 left in a crash. It has the keyed commits {@code job-0} to {@code job-41}, the fenced key
@@ -47,6 +51,21 @@ class MigrationTest {
             assertThat(fixture.startNode().readLatestVersion()).isEqualTo(COMMIT_COUNT);
             verifyState(fixture, fixture.startLeader());
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A crash with pipelined writes leaves the same objects",
+            withExceptions = AssertionError.class)
+    void refusesLogThatLostASegmentBeforeItsMigration() throws IOException {
+        Map<String, byte[]> objects = new HashMap<>(ShardFixture.readArchive("crashed-0.1.0.zip"));
+        Objects.requireNonNull(objects.remove("shards/0/log/2-5b49c60fe8ae749a/0/34-1"));
+        ShardFixture fixture = new ShardFixture(2, EngineOptions.DEFAULT, objects);
+
+        CompletableFuture<?> takeover = fixture.startNode().startTakeover();
+        fixture.environment.runFor(Duration.ofSeconds(10));
+
+        assertThat(takeover).isCompletedExceptionally();
     }
 
     @Test

@@ -15,8 +15,12 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.DatabaseRestore;
+import io.varve.engine.catalog.DatabaseExport;
+import io.varve.engine.format.BackupPage;
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.index.Family;
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.DropDatabase;
@@ -268,5 +272,25 @@ class RestoreIntegrityTest extends BackupTestBase {
                         .getFailure()
                         .getCode())
                 .isEqualTo(FailureCode.ALREADY_COMMITTED);
+    }
+
+    @Test
+    void hashedKeyHasAFamilyIndexThatEarlierReleasesRefuse() {
+        leader.execute(fixture.newCommit("first tenant").setIdempotencyKey("job"));
+        dropDatabase(DATABASE);
+        leader.execute(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        createBackup(DATABASE);
+        List<BackupPage.Entry> entries = new ArrayList<>();
+
+        restoreToOtherCluster((database, page) -> {
+            entries.addAll(ObjectFormat.parseMessage("page", page.getEntries(), BackupPage.parser())
+                    .getEntriesList());
+            return CompletableFuture.completedFuture(page.getIndex() + 1);
+        });
+
+        assertThat(entries)
+                .filteredOn(entry -> entry.getKeySuffix().toStringUtf8().contains(DatabaseExport.hashKey("job")))
+                .singleElement()
+                .matches(entry -> entry.getFamilyIndex() >= Family.values().length);
     }
 }

@@ -1,0 +1,23 @@
+# A newer copy of the store replaced the original's backup
+
+Found by an independent test of the operator's tools.
+
+## Symptom
+
+Staging ran production's backup job on a fresh copy of the bucket. The backup lost a database that staging had dropped, and production's next run was refused.
+
+## Cause
+
+A source was accepted if it continued the backed-up history, as every later copy does.
+
+## Fix
+
+The head records the source's URI without its query, and another one is refused. The endpoint is left out because hosts reach one store under several. So a copy with the same bucket and prefix on another server still passes. The first run of 0.4.0 claims an earlier release's backup.
+
+## Test
+
+`BackupDestinationTest.copyThatContinuesTheBackupDoesNotReplaceIt`.
+
+## Cost
+
+`BackupFooter` has a new field, which 0.3.0 ignores. A moved store needs a new, full backup.

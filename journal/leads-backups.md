@@ -1,0 +1,9 @@
+# Leads about the log and backups that needed no fix
+
+| Lead | Tried | Result |
+|---|---|---|
+| A zone that accepts writes and answers 404 makes a node open streams without end | Read `Streams.openWriter` and `ZoneCheck` | A zone must serve its marker before a stream uses it, or the main store replaces it |
+| One hung listing stalls a stream's readers | `LostSegmentTest.hungListingDoesNotStallReaders` | The listing is repeated |
+| A gap ends a log of 0.1.0 | `MigrationTest.refusesLogThatLostASegmentBeforeItsMigration`, which is expected to fail | That release had up to 500 segments in flight and declared none durable, so a crash leaves the same objects. It is a known issue |
+| A pack's checksum sum ignores the order of its blocks | Read `Packer` and `Repacker` | The log decides the order. Two orders need two copies of the store with different histories, and a backup refuses the second copy |
+| A damaged first page or snapshot skips the check of the previous backup | Read `PreviousBackup` | Intended: that backup cannot be restored, and the next run must be able to repair it. The source's location is still compared |
