@@ -2,13 +2,17 @@ package io.varve.storage;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * seem to end early.
  *
  * <p>Each server has a marker with the store's id, its index, the count and a generation. Each writing process raises the
- * generation, which an outdated copy of a server then lacks. The first server's marker is written first, as pending, and is completed last, so any process can finish the marking. Release 0.3.0 wrote empty markers, and 0.2.0 none.
+ * generation, which an outdated copy of a server then lacks. Each server also gets a random nonce for the generation, and the
+ * first server's marker lists them all, so of two processes with different servers only one completes it. The first server's marker is written first, as pending, and is completed last, so any process can finish the marking. Release 0.3.0 wrote empty markers, and 0.2.0 none.
  */
 final class PartitionLayout {
     static final String MARKER_KEY = "partitioned";
 
     private static final String PENDING_SUFFIX = " pending";
-    private static final Pattern MARKER_TEXT = Pattern.compile("\\S+ \\S+ (\\d{1,18})(" + PENDING_SUFFIX + ")?");
+    private static final Pattern MARKER_TEXT =
+            Pattern.compile("\\S+ \\S+ (\\d{1,18})(?: ([0-9a-f,]+))?(" + PENDING_SUFFIX + ")?");
     private static final String CHANGE_MESSAGE =
             "A server was replaced, or the number or order of the partitions has changed";
 
@@ -54,6 +60,16 @@ final class PartitionLayout {
             return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
         }
 
+        /**
+         * Nonce 0 is the server's own, and starts with that of the first server. On the first server, those of the others in the
+         * last complete generation follow. On any other, its previous one follows. An absent nonce is empty.
+         */
+        String getNonce(int index) {
+            Matcher matcher = MARKER_TEXT.matcher(text);
+            String[] nonces = (matcher.matches() && matcher.group(2) != null ? matcher.group(2) : "").split(",", -1);
+            return index < nonces.length ? nonces[index] : "";
+        }
+
         boolean isComplete() {
             return !text.isEmpty() && !text.endsWith(PENDING_SUFFIX);
         }
@@ -65,15 +81,23 @@ final class PartitionLayout {
     }
 
     CompletableFuture<?> markPartitions() {
-        return readVerifiedMarker().thenCompose(first -> {
-            long generation = first.getGeneration() + (first.text.endsWith(PENDING_SUFFIX) ? 0 : 1);
-            String storeId = first.text.isEmpty() ? UUID.randomUUID().toString() : first.getStoreId();
-            return writeMarker(
-                            0,
-                            formatMarker(storeId, 0, generation) + PENDING_SUFFIX,
-                            marker -> marker.getGeneration() < generation)
-                    .thenCompose(pending -> completeMarkers(pending.getStoreId(), generation));
-        });
+        return readVerifiedMarker()
+                .thenCompose(first -> {
+                    long generation = first.getGeneration() + (first.text.endsWith(PENDING_SUFFIX) ? 0 : 1);
+                    String storeId = first.text.isEmpty() ? UUID.randomUUID().toString() : first.getStoreId();
+                    return writeMarker(
+                                    0,
+                                    marker -> formatMarker(storeId, 0, generation) + " "
+                                            + IntStream.range(0, partitions.size())
+                                                    .mapToObj(index ->
+                                                            index == 0 ? generateNonce() : marker.getNonce(index))
+                                                    .collect(Collectors.joining(","))
+                                            + PENDING_SUFFIX,
+                                    marker -> marker.getGeneration() < generation)
+                            .thenCompose(stored ->
+                                    stored.isComplete() ? CompletableFuture.allOf() : completeMarkers(stored));
+                })
+                .thenCompose(ignored -> readVerifiedMarker());
     }
 
     /** Checks that a server is still the one that was verified. */
@@ -105,25 +129,56 @@ final class PartitionLayout {
                                         : readVerifiedMarker())));
     }
 
-    private CompletableFuture<Void> completeMarkers(String storeId, long generation) {
-        String text = formatMarker(storeId, 0, generation);
-        return mapPartitions(index -> writeMarker(
-                                index,
-                                formatMarker(storeId, index, generation),
-                                marker -> marker.getGeneration() < generation)
-                        .thenApply(marker -> checkMarker(storeId, index, marker, generation, Long.MAX_VALUE)))
-                .thenCompose(ignored -> writeMarker(0, text, marker -> marker.text.equals(text + PENDING_SUFFIX)))
-                .thenRun(() -> verifiedMarker = new Marker(text, null));
+    /** Marks the servers in order. Two copies of the first server would otherwise each take some of the others. */
+    private CompletableFuture<Void> completeMarkers(Marker pending) {
+        List<String> nonces = new ArrayList<>(List.of(pending.getNonce(0)));
+        CompletableFuture<Boolean> areMarked = CompletableFuture.completedFuture(true);
+        for (int index : IntStream.range(1, partitions.size()).toArray()) {
+            areMarked = areMarked.thenCompose(canContinue -> canContinue
+                    ? advanceMarker(pending, index).thenApply(marker -> {
+                        nonces.add(marker.getNonce(0));
+                        return marker.getGeneration() == pending.getGeneration() && hasNonceOf(pending, index, marker);
+                    })
+                    : CompletableFuture.completedFuture(false));
+        }
+        return areMarked.thenCompose(canComplete -> canComplete
+                ? CompletableFuture.allOf(writeMarker(
+                        0,
+                        marker -> formatMarker(pending.getStoreId(), 0, pending.getGeneration()) + " "
+                                + String.join(",", nonces),
+                        marker -> marker.text.equals(pending.text)))
+                : CompletableFuture.allOf());
     }
 
-    /** Writes {@code text} if the marker {@code isOutdated}, and returns the marker, whoever wrote it. */
-    private CompletableFuture<Marker> writeMarker(int index, String text, Predicate<Marker> isOutdated) {
+    private CompletableFuture<Marker> advanceMarker(Marker pending, int index) {
+        return writeMarker(
+                index,
+                marker -> formatMarker(pending.getStoreId(), index, pending.getGeneration()) + " " + pending.getNonce(0)
+                        + generateNonce() + "," + marker.getNonce(0),
+                marker -> marker.getGeneration() < pending.getGeneration() && hasNonceOf(pending, index, marker));
+    }
+
+    private static boolean hasNonceOf(Marker first, int index, Marker marker) {
+        return index > 0 && !first.isComplete() && marker.getGeneration() == first.getGeneration()
+                ? marker.getNonce(0).startsWith(first.getNonce(0))
+                        && marker.getNonce(1).equals(first.getNonce(index))
+                : marker.getNonce(0).equals(first.getNonce(index));
+    }
+
+    private static String generateNonce() {
+        return HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
+    }
+
+    /** Writes {@code newText} if the marker {@code isOutdated}, and returns the marker, whoever wrote it. */
+    private CompletableFuture<Marker> writeMarker(
+            int index, Function<Marker, String> newText, Predicate<Marker> isOutdated) {
         ObjectStore partition = partitions.get(index);
-        ByteBuffer bytes = StandardCharsets.UTF_8.encode(text);
+
         return readMarker(index).thenCompose(marker -> {
             if (!isOutdated.test(marker)) {
                 return CompletableFuture.completedFuture(marker);
             }
+            ByteBuffer bytes = StandardCharsets.UTF_8.encode(newText.apply(marker));
             CompletableFuture<WriteResult> write = marker.token == null
                     ? partition.putIfAbsent(MARKER_KEY, bytes)
                     : partition.compareAndSwap(MARKER_KEY, marker.token, bytes);
@@ -147,6 +202,12 @@ final class PartitionLayout {
             for (int index = 0; index < markers.size(); index++) {
                 if (completeGeneration > 0 || !markers.get(index).text.isEmpty()) {
                     checkMarker(storeId, index, markers.get(index), completeGeneration, first.getGeneration());
+                    if (!hasNonceOf(first, index, markers.get(index))) {
+                        throw new StorageException(
+                                "Partitions 1 and %d belong to different copies of the store. %s"
+                                        .formatted(index + 1, CHANGE_MESSAGE),
+                                null);
+                    }
                 }
             }
             return completeGeneration > 0
@@ -159,7 +220,7 @@ final class PartitionLayout {
         return marker.text.startsWith(formatMarker(storeId, index, marker.getGeneration()));
     }
 
-    private Marker checkMarker(String storeId, int index, Marker marker, long minGeneration, long maxGeneration) {
+    private void checkMarker(String storeId, int index, Marker marker, long minGeneration, long maxGeneration) {
         if (!isMarkerOf(storeId, index, marker)
                 || marker.getGeneration() < minGeneration
                 || marker.getGeneration() > maxGeneration) {
@@ -173,7 +234,6 @@ final class PartitionLayout {
                                     CHANGE_MESSAGE),
                     null);
         }
-        return marker;
     }
 
     private void checkNoneIsEmpty(List<Marker> markers, List<Integer> keyCounts) {

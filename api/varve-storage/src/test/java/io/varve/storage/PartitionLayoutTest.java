@@ -146,14 +146,8 @@ class PartitionLayoutTest {
     @ValueSource(ints = {0, 1})
     void refusesAServerThatWasReplacedByItsCopy(int index) {
         createObjects(new PartitionedObjectStore(servers), "log/");
-        ObjectStore original = servers.get(index);
-        ObjectStore copy = new MemoryObjectStore();
-        Listings.listKeys(original)
-                .forEach(key -> copy.putIfAbsent(
-                        key,
-                        original.get(key, ByteRange.all()).join().orElseThrow().bytes()));
         List<ObjectStore> movedServers = new ArrayList<>(servers);
-        movedServers.set(index, copy);
+        movedServers.set(index, copyServer(servers.get(index)));
         createObjects(new PartitionedObjectStore(movedServers), "shards/");
 
         assertEveryOperationFails(servers.toArray(ObjectStore[]::new));
@@ -164,24 +158,12 @@ class PartitionLayoutTest {
         createObjects(new PartitionedObjectStore(servers), "log/");
         for (int seed = 0; seed < 100; seed++) {
             List<Runnable> tasks = new ArrayList<>();
-            List<ObjectStore> connections = (seed % 2 == 0 ? servers : createServers(3))
-                    .stream()
-                            .<ObjectStore>map(server -> new ForwardingObjectStore(server) {
-                                @Override
-                                public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
-                                    return CompletableFuture.completedFuture(key)
-                                            .thenComposeAsync(name -> server.get(name, range), tasks::add)
-                                            .thenApplyAsync(result -> result, tasks::add);
-                                }
-                            })
-                            .toList();
+            List<ObjectStore> connections = deferReads(seed % 2 == 0 ? servers : createServers(3), tasks);
             List<CompletableFuture<Void>> markings = Stream.generate(
                             () -> new PartitionedObjectStore(connections).markPartitions())
                     .limit(5)
                     .toList();
-            for (Random random = new Random(seed); !tasks.isEmpty(); ) {
-                tasks.remove(random.nextInt(tasks.size())).run();
-            }
+            runTasks(tasks, seed);
 
             assertThat(markings)
                     .as("seed %s", seed)
@@ -199,5 +181,69 @@ class PartitionLayoutTest {
         Thread.sleep(300);
 
         assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1)).join()).isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void acceptsOnlyOneOfTwoListsThatStartTogether(int index) {
+        for (int seed = 0; seed < 100; seed++) {
+            List<ObjectStore> formerServers = createServers(3);
+            new PartitionedObjectStore(formerServers).markPartitions().join();
+            List<ObjectStore> movedServers = new ArrayList<>(formerServers);
+            movedServers.set(index, copyServer(formerServers.get(index)));
+            List<List<ObjectStore>> lists = List.of(formerServers, movedServers);
+            List<Runnable> tasks = new ArrayList<>();
+            List<CompletableFuture<Void>> markings = lists.stream()
+                    .map(list -> new PartitionedObjectStore(deferReads(list, tasks)).markPartitions())
+                    .toList();
+            runTasks(tasks, seed);
+
+            int winner = markings.get(0).isCompletedExceptionally() ? 1 : 0;
+            assertThat(markings.get(winner)).as("seed %s", seed).isCompleted();
+            assertThat(markings.get(1 - winner)).as("seed %s", seed).isCompletedExceptionally();
+            assertEveryOperationFails(lists.get(1 - winner).toArray(ObjectStore[]::new));
+            assertThat(new PartitionedObjectStore(lists.get(winner)).markPartitions())
+                    .isCompleted();
+        }
+    }
+
+    @Test
+    void refusesTheServerOfACopyWithTheSameGeneration() {
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        List<ObjectStore> copies =
+                servers.stream().map(PartitionLayoutTest::copyServer).toList();
+        createObjects(new PartitionedObjectStore(servers), "shards/");
+        createObjects(new PartitionedObjectStore(copies), "shards/");
+
+        assertEveryOperationFails(copies.get(0), servers.get(1), copies.get(2));
+        assertThat(new PartitionedObjectStore(servers).markPartitions()).isCompleted();
+    }
+
+    private static ObjectStore copyServer(ObjectStore original) {
+        ObjectStore copy = new MemoryObjectStore();
+        Listings.listKeys(original)
+                .forEach(key -> copy.putIfAbsent(
+                        key,
+                        original.get(key, ByteRange.all()).join().orElseThrow().bytes()));
+        return copy;
+    }
+
+    private static List<ObjectStore> deferReads(List<ObjectStore> servers, List<Runnable> tasks) {
+        return servers.stream()
+                .<ObjectStore>map(server -> new ForwardingObjectStore(server) {
+                    @Override
+                    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+                        return CompletableFuture.completedFuture(key)
+                                .thenComposeAsync(name -> server.get(name, range), tasks::add)
+                                .thenApplyAsync(result -> result, tasks::add);
+                    }
+                })
+                .toList();
+    }
+
+    private static void runTasks(List<Runnable> tasks, int seed) {
+        for (Random random = new Random(seed); !tasks.isEmpty(); ) {
+            tasks.remove(random.nextInt(tasks.size())).run();
+        }
     }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,17 +115,22 @@ final class LogStoreCheck {
     /** No erasure in a new or restored cluster would delete the segments of an earlier one. A stream's record precedes its segments. */
     private static void checkNoForeignSegment(String uri, ObjectStore store, ObjectStore mainStore) {
         checkArgument(
-                !hasEntry(store, StreamLayout.SLOT_PREFIX, ObjectFormat.TRAILER_BYTES + 1)
-                        || hasEntry(mainStore, StreamLayout.RECORD_PREFIX, 0),
+                !hasEntry(store, StreamLayout.SLOT_PREFIX, entry -> entry.size() > ObjectFormat.TRAILER_BYTES)
+                        || hasEntry(
+                                mainStore,
+                                StreamLayout.RECORD_PREFIX,
+                                entry -> StreamLayout.parseRecordKey(entry.key())
+                                        .filter(StreamLayout::isZonal)
+                                        .isPresent()),
                 "--log-store '%s' holds log segments of another cluster than the one in --store; empty it, or use another bucket or prefix",
                 uri);
     }
 
-    private static boolean hasEntry(ObjectStore store, String prefix, long minSize) {
+    private static boolean hasEntry(ObjectStore store, String prefix, Predicate<ListPage.Entry> filter) {
         String continuation = null;
         do {
             ListPage page = Startup.awaitResult(store.list(prefix, continuation), TIMEOUT);
-            if (page.entries().stream().anyMatch(entry -> entry.size() >= minSize)) {
+            if (page.entries().stream().anyMatch(filter)) {
                 return true;
             }
             continuation = page.continuation();

@@ -47,14 +47,19 @@ class LogStoreCheckTest {
         try (ObjectStore mainStore = new MemoryObjectStore();
                 ObjectStore zone = new FilesystemObjectStore(zoneDirectory)) {
             List<String> uris = List.of(zoneDirectory.toUri().toString());
-            zone.putIfAbsent(StreamLayout.getSlotKey(1, 0), ByteBuffer.allocate(100))
+            long zonalStreamId = 0x7a6f000000000001L;
+            // A restore writes this record.
+            mainStore
+                    .putIfAbsent(StreamLayout.getRecordKey(1), ByteBuffer.allocate(100))
+                    .join();
+            zone.putIfAbsent(StreamLayout.getSlotKey(zonalStreamId, 0), ByteBuffer.allocate(100))
                     .join();
 
             assertThatThrownBy(() -> LogStoreCheck.checkLogStores("file:///main", mainStore, uris))
                     .hasMessageContaining("segments of another cluster");
 
             mainStore
-                    .putIfAbsent(StreamLayout.getRecordKey(1), ByteBuffer.allocate(100))
+                    .putIfAbsent(StreamLayout.getRecordKey(zonalStreamId), ByteBuffer.allocate(100))
                     .join();
             LogStoreCheck.checkLogStores("file:///main", mainStore, uris);
         }

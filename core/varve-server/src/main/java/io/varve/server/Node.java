@@ -237,7 +237,8 @@ public final class Node implements RequestHandler, MonitoredNode {
     public CompletableFuture<Void> shutDown() {
         coordinator
                 .leaveCluster()
-                .thenCompose(ignored -> streams.shutDown())
+                .thenCompose(ignored -> CompletableFuture.allOf(
+                        streams.shutDown(), store.getZoneOwnership().recordCleanStop(store)))
                 .thenRunAsync(() -> stopWhenIdle(loop.getUptimeMillis() + IDLE_TIMEOUT_MILLIS), loop);
         return stopped;
     }

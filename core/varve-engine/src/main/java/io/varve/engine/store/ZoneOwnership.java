@@ -39,6 +39,8 @@ public final class ZoneOwnership {
     private static final Logger LOGGER = LoggerFactory.getLogger(ZoneOwnership.class);
     private static final String CLUSTER_KEY = "cluster";
     private static final String FIRST_ROOT_KEY = "shards/0/root";
+    private static final String STOP_KEY_PREFIX = "locations/stopped-";
+    private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -69,20 +71,37 @@ public final class ZoneOwnership {
         }
         boolean isConfigured = zones.getZonesList().stream()
                 .anyMatch(zone -> location.logStores().stream().anyMatch(uri -> isSameLocation(uri, zone.getUri())));
-        boolean hasSameUri = isSameLocation(zones.getOwnerUri(), location.uri());
-        if (hasSameUri && !zones.getOwnerFingerprint().equals(location.fingerprint())) {
-            return CompletableFuture.completedFuture(Access.SEAL);
-        }
-        CompletableFuture<OwnerState> ownerState = hasSameUri
+        CompletableFuture<OwnerState> ownerState = isSameLocation(zones.getOwnerUri(), location.uri())
                 ? CompletableFuture.completedFuture(OwnerState.THIS_STORE)
                 : checkOwner(store, zones.getOwnerUri()).thenApplyAsync(state -> state, store.getEventLoop());
-        return ownerState.thenApply(state -> switch (state) {
-            // One name can resolve to a disk image of the store in another environment.
-            case THIS_STORE -> isConfigured ? Access.DELETE : Access.SEAL;
+        // One URI can lead to a copy in another environment, and a disk image has the same fingerprint too.
+        boolean hasSameFingerprint = zones.getOwnerFingerprint().equals(location.fingerprint());
+        CompletableFuture<Boolean> deletionCheck = hasSameFingerprint && !isConfigured
+                ? hasStoppedCleanly(store, zones.getWriterNodeId())
+                : CompletableFuture.completedFuture(hasSameFingerprint);
+        return ownerState.thenCombine(deletionCheck, (state, mayDelete) -> switch (state) {
+            case THIS_STORE -> mayDelete ? Access.DELETE : Access.SEAL;
             case OTHER_STORE -> Access.READ;
             case MOVED -> isConfigured ? Access.DELETE : Access.READ;
             case UNREACHABLE -> isConfigured ? Access.SEAL : Access.READ;
         });
+    }
+
+    /** Records that this node has handed over its shards, after which no copy of the store needs its streams for long. The future succeeds within a bounded time. */
+    public CompletableFuture<Void> recordCleanStop(StoreClient store) {
+        if (location.logStores().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        store.getEventLoop().schedule(STOP_TIMEOUT_NANOS, () -> result.complete(null));
+        store.createObject(STOP_KEY_PREFIX + location.nodeId(), ByteBuffer.allocate(1), Priority.FOREGROUND)
+                .whenComplete((token, error) -> result.complete(null));
+        return result;
+    }
+
+    private static CompletableFuture<Boolean> hasStoppedCleanly(StoreClient store, String nodeId) {
+        return store.readObject(STOP_KEY_PREFIX + nodeId, ByteRange.all(), Priority.FOREGROUND, StoredObject::token)
+                .thenApply(Optional::isPresent);
     }
 
     /** Returns whether {@code uri} shows an object that was just written to the main {@code store}. */

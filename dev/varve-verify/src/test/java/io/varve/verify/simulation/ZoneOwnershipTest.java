@@ -3,6 +3,7 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
 import java.util.List;
@@ -67,6 +68,33 @@ class ZoneOwnershipTest implements Scenario {
 
         fixture.startNode("a", "production", ZONES);
         assertThat(fixture.readVersions("a:7400")).containsOnly(3L);
+    }
+
+    @Test
+    void nodeOnCopyDeletesNothingIfOwnerUriLeadsToThatCopy() {
+        fixture.copyStore("production", "rehearsal");
+        fixture.addAlias("rehearsal", "production");
+        fixture.startNode("b", "rehearsal", ZONES);
+        fixture.runSeconds(60);
+
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(zoneKeys);
+    }
+
+    @Test
+    void nodeWithoutZonesDeletesStreamOfStoppedNode() {
+        RunningNode node = fixture.startNode("b", "second", "zone-d", "zone-e", "zone-f");
+        fixture.commitToAll(fixture.createDatabases("b:7400"));
+        fixture.stopNode(node);
+
+        fixture.startNode("b", "second");
+        fixture.runSeconds(60);
+
+        assertThat(fixture.getStore("zone-d")
+                        .getObjects()
+                        .list("log/", null)
+                        .join()
+                        .entries())
+                .allMatch(entry -> entry.size() == ObjectFormat.TRAILER_BYTES);
     }
 
     @Test
