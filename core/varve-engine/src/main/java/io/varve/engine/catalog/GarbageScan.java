@@ -52,6 +52,9 @@ final class GarbageScan {
     /** Finding a span of a lineage costs about as much as this many entries. */
     private static final int SPAN_WORK_COUNT = 16;
 
+    /** A page also passes over up to this multiple of its entries in deleted ones. */
+    private static final int HIDDEN_ENTRIES_PER_WORK = 16;
+
     record Entry(Family family, ByteString key, ByteString value) {}
 
     /** {@code continuation} is empty after the last page. */
@@ -86,6 +89,7 @@ final class GarbageScan {
         List<Manifest> redactedManifests = new ArrayList<>();
         int firstIndex = continuation.isEmpty() ? 0 : Byte.toUnsignedInt(continuation.byteAt(0));
         long byteCount = 0;
+        int hiddenCount = 0;
         for (int index = firstIndex; index < families.size(); index++) {
             ByteString suffix =
                     index == firstIndex && !continuation.isEmpty() ? continuation.substring(1) : ByteString.EMPTY;
@@ -93,15 +97,21 @@ final class GarbageScan {
                     families.get(index),
                     ByteString.copyFrom(databaseKey).concat(suffix).toByteArray(),
                     Keys.getPrefixEnd(databaseKey));
-            while (cursor.next()) {
-                Entry entry = new Entry(families.get(index), ByteString.copyFrom(cursor.getKey()), cursor.getValue());
-                if (workCount++ >= maxWorkCount || byteCount >= MAX_PAGE_BYTES) {
+            while (cursor.nextIncludingHidden()) {
+                ByteString key = ByteString.copyFrom(cursor.getKey());
+                if (cursor.isHidden()
+                        ? hiddenCount++ >= maxWorkCount * HIDDEN_ENTRIES_PER_WORK
+                        : workCount >= maxWorkCount || byteCount >= MAX_PAGE_BYTES) {
                     return new Page(
                             garbage,
                             redactedManifests,
-                            ByteString.copyFrom(new byte[] {(byte) index})
-                                    .concat(entry.key().substring(databaseKey.length)));
+                            ByteString.copyFrom(new byte[] {(byte) index}).concat(key.substring(databaseKey.length)));
                 }
+                if (cursor.isHidden()) {
+                    continue;
+                }
+                workCount++;
+                Entry entry = new Entry(families.get(index), key, cursor.getValue());
                 byteCount += entry.value().size();
                 if (!isNeeded(entry)) {
                     garbage.add(entry);

@@ -11,6 +11,7 @@ import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.JournalEntry;
 import io.varve.engine.format.PreparedCommit;
 import io.varve.engine.format.PreparedTable;
+import io.varve.engine.index.CacheMissException;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
@@ -134,15 +135,21 @@ public final class SteppedCommitter {
         IndexView view = decision.getView();
         String name = request.getDatabase();
         byte[] tableKey = Tables.encodeTableKey(name, change.getTable());
-        Blocks.prefetchBlocks(view, tableKey, selectPrefetchIds(change, table.getRemovedBlockCount()));
         long firstBlockId = requireNonNull(Tables.findHead(view, name, database.build(), tableKey))
                 .getFirstBlockId();
         Lineage lineage = new Lineage(view, name, database.build(), database.getVersion());
         for (long blockId : blockIds) {
             endStepIfFull();
-            Quotas.countRemoval(
-                    prepared,
-                    Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId));
+            try {
+                Quotas.countRemoval(
+                        prepared,
+                        Blocks.removeBlock(decision, change.getTable(), tableKey, firstBlockId, lineage, blockId));
+            } catch (CacheMissException e) {
+                // A step holds only eight blocks with the largest metadata, so a prefetch in each step would make each
+                // one wait.
+                Blocks.prefetchBlocks(view, tableKey, selectPrefetchIds(change, table.getRemovedBlockCount()));
+                throw e;
+            }
             table.setRemovedBlockCount(table.getRemovedBlockCount() + 1);
         }
     }

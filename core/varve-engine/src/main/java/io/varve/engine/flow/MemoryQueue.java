@@ -58,6 +58,10 @@ public final class MemoryQueue {
         evictors.add(evictor);
     }
 
+    public synchronized boolean hasWaiters() {
+        return !waiters.isEmpty();
+    }
+
     /** Small accounts pass a waiter, and ignore an overdraft, so that one large step does not stop all others. */
     private boolean tryGrant(Account account, long byteCount, boolean hasEarlierWaiter) {
         long freeBytes = pool.getFreeBytes(stage);

@@ -61,6 +61,8 @@ final class IndexRead<T> implements IndexView {
             if (!extents.hasStartedLoads()) {
                 if (retainsPages) {
                     closeExtentsWithWork();
+                    extents.releaseUnneededExtents();
+                    extents.scheduleIdleRelease();
                 } else {
                     extents.close();
                 }
@@ -81,6 +83,7 @@ final class IndexRead<T> implements IndexView {
                 extents.close();
                 result.completeExceptionally(Futures.unwrapCause(error));
             } else if (work != null) {
+                extents.scheduleIdleRelease();
                 work.execute(this::runAttempt);
             } else if (result.isDone()) {
                 extents.close();

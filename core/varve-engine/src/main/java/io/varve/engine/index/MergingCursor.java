@@ -40,6 +40,7 @@ final class MergingCursor extends EntryCursor {
             return false;
         }
         EntryCursor first = sources[firstIndex].cursor;
+        first.hasUnshadowedEntry = true;
         setKeySuffix(0, first.keyBytes, first.keyOffset, first.keyLength);
         buffer = first.buffer;
         valueOffset = first.valueOffset;

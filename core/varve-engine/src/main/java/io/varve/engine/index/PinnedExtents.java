@@ -1,17 +1,18 @@
 package io.varve.engine.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryQueue;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.store.Priority;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,14 @@ final class PinnedExtents {
     /** Above this size, the extents are not passed to a later read, and none is loaded on speculation. */
     private static final long MAX_OPTIONAL_BYTES = 64 << 20;
 
+    private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final Index index;
     private final Map<Extent, byte[]> contents = new HashMap<>();
     private final List<CompletableFuture<?>> loads = new ArrayList<>();
 
-    /** The extents that count in {@link #pinnedBytes} or {@link #deniedBytes}. */
-    private final Set<Extent> countedExtents = new HashSet<>();
+    /** What each extent counts in {@link #pinnedBytes} or {@link #deniedBytes}. */
+    private final Map<Extent, Long> countedBytes = new HashMap<>();
 
     private MemoryQueue.@Nullable Account account;
 
@@ -42,6 +45,7 @@ final class PinnedExtents {
     private long deniedBytes;
 
     private long accessedBytes;
+    private int attemptCount;
     private boolean isClosed;
     private @Nullable CompletableFuture<Void> runningLoads;
 
@@ -77,9 +81,16 @@ final class PinnedExtents {
 
     /** Without memory the extent stays unpinned. If the cache evicts it, a later attempt loads it. */
     private void pinCachedExtent(Extent extent, byte[] content) {
-        if (!countedExtents.contains(extent) && tryPinBytes(extent.size())) {
-            countedExtents.add(extent);
+        if (!countedBytes.containsKey(extent) && tryPinBytes(extent.size())) {
+            countedBytes.put(extent, (long) extent.size());
             contents.put(extent, content);
+        }
+    }
+
+    /** Drops an extent that no later attempt needs. Further loads reuse its reservation. */
+    void unpinExtent(Extent extent) {
+        if (!contents.isEmpty() && contents.remove(extent) != null) {
+            pinnedBytes -= requireNonNull(countedBytes.remove(extent));
         }
     }
 
@@ -105,7 +116,8 @@ final class PinnedExtents {
     void startLoad(Section section, List<Extent> extents, CachePartition partition) {
         long byteCount = 0;
         for (Extent extent : extents) {
-            byteCount += countedExtents.add(extent) ? estimateLoadBytes(extent) : 0;
+            long loadBytes = estimateLoadBytes(extent);
+            byteCount += countedBytes.putIfAbsent(extent, loadBytes) == null ? loadBytes : 0;
         }
         accessedBytes += byteCount;
         if (deniedBytes > 0 || !tryPinBytes(byteCount)) {
@@ -147,6 +159,41 @@ final class PinnedExtents {
 
     void startAttempt() {
         accessedBytes = 0;
+        attemptCount++;
+    }
+
+    /** Releases what the next step of a commit would not use. A large extent is a batch that a step has finished. */
+    void releaseUnneededExtents() {
+        List.copyOf(contents.keySet()).stream()
+                .filter(extent -> extent.size() > MemoryPool.SMALL_OWNER_BYTES)
+                .forEach(this::unpinExtent);
+        if (isFull()) {
+            releaseExtents();
+        } else if (account != null) {
+            account.addBytes(pinnedBytes - reservedBytes);
+            reservedBytes = pinnedBytes;
+        }
+    }
+
+    /**
+     * Until the next attempt, gives the memory up for reads that wait for it. That attempt can be blocked by the commit of
+     * such a read. No load may be running.
+     */
+    void scheduleIdleRelease() {
+        if (reservedBytes <= MemoryPool.SMALL_OWNER_BYTES) {
+            return;
+        }
+        int idleAttemptCount = attemptCount;
+        index.store.getEventLoop().schedule(IDLE_CHECK_INTERVAL_NANOS, () -> {
+            if (attemptCount != idleAttemptCount) {
+                return;
+            }
+            if (index.memoryPool.getQueue(MemoryPool.Stage.INDEX_READS).hasWaiters()) {
+                releaseExtents();
+            } else {
+                scheduleIdleRelease();
+            }
+        });
     }
 
     boolean hasStartedLoads() {
@@ -189,7 +236,7 @@ final class PinnedExtents {
 
     private void releaseExtents() {
         contents.clear();
-        countedExtents.clear();
+        countedBytes.clear();
         if (account != null) {
             account.addBytes(-reservedBytes);
         }

@@ -3,7 +3,10 @@ package io.varve.engine.index;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Scans a key range of a run, skipping sections and pages that hold no version above a bound. */
+/**
+ * Scans a key range of a run, skipping sections and pages that hold no version above a bound. It also skips pages of
+ * shadowed entries after their first scan, so a read that passes any number of deleted values does not keep them.
+ */
 final class RunCursor extends PageCursor {
     private static final int MIN_READ_AHEAD_BYTES = 32 << 10;
     private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
@@ -24,6 +27,9 @@ final class RunCursor extends PageCursor {
     private byte[] currentEndKey = ByteArrays.EMPTY;
     private long scannedBytes;
 
+    /** Whether the scan of the current page began at its first live entry. */
+    private boolean isScanningWholePage;
+
     RunCursor(PinnedExtents extents, SortedRun run, byte[] fromInclusive, byte[] toExclusive, long versionBound) {
         this.extents = extents;
         this.sections = run.sections;
@@ -36,9 +42,14 @@ final class RunCursor extends PageCursor {
     /** Throws {@link CacheMissException} if a page is not in memory. The caller then calls {@link #readAhead}. */
     @Override
     boolean next() {
-        if (super.next() && compareKey(currentEndKey) < 0) {
-            return true;
+        if (super.next()) {
+            if (compareKey(currentEndKey) < 0) {
+                return true;
+            }
+        } else if (isScanningWholePage && !hasUnshadowedEntry) {
+            sections.get(sectionIndex).shadowedPages.set(nextPageIndex - 1);
         }
+        isScanningWholePage = false;
         for (; isInRange(sectionIndex); sectionIndex++, nextPageIndex = 0) {
             Section section = sections.get(sectionIndex);
             if (section.layout.getMaxVersion() > versionBound && openNextPage(section)) {
@@ -68,15 +79,23 @@ final class RunCursor extends PageCursor {
         byte[] startKey = ByteArrays.max(fromInclusive, section.startKey);
         currentEndKey = ByteArrays.min(toExclusive, section.endKey);
         int endPage = footer.findEndPage(currentEndKey);
-        for (int pageIndex = Math.max(nextPageIndex, footer.findPage(startKey)); pageIndex < endPage; pageIndex++) {
-            if (footer.getMaxVersion(pageIndex) > versionBound) {
+        int startPage = footer.findPage(startKey);
+        for (int pageIndex = Math.max(nextPageIndex, startPage); pageIndex < endPage; pageIndex++) {
+            if (section.shadowedPages.get(pageIndex)) {
+                extents.unpinExtent(section.getPageExtent(footer, pageIndex));
+                scannedBytes += footer.getPageSize(pageIndex);
+            } else if (footer.getMaxVersion(pageIndex) > versionBound) {
                 byte[] page = extents.getPage(section.getPageExtent(footer, pageIndex));
                 if (page == null) {
                     throw new CacheMissException();
                 }
                 nextPageIndex = pageIndex + 1;
                 scannedBytes += page.length;
-                return seekKey(page, startKey) && compareKey(currentEndKey) < 0;
+                boolean hasEntry = seekKey(page, startKey) && compareKey(currentEndKey) < 0;
+                hasUnshadowedEntry = false;
+                isScanningWholePage =
+                        hasEntry && (pageIndex > startPage || !ByteArrays.isLess(section.startKey, fromInclusive));
+                return hasEntry;
             }
         }
         return false;
@@ -95,7 +114,7 @@ final class RunCursor extends PageCursor {
         List<Extent> pages = new ArrayList<>();
         long byteCount = 0;
         for (; pageIndex < endPage && byteCount < maxBytes; pageIndex++) {
-            if (footer.getMaxVersion(pageIndex) > versionBound) {
+            if (footer.getMaxVersion(pageIndex) > versionBound && !section.shadowedPages.get(pageIndex)) {
                 pages.add(section.getPageExtent(footer, pageIndex));
                 byteCount += footer.getPageSize(pageIndex);
             }

@@ -3,6 +3,7 @@ package io.varve.engine.index;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.format.SectionLayout;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,12 @@ final class Section {
 
     /** False if the pages may hold entries below {@link #startKey}. */
     boolean hasExactStart = true;
+
+    /**
+     * The pages in which a scan found every entry replaced or deleted. That is final, because a tombstone outlives the
+     * older entries of its key. It is not stored.
+     */
+    final BitSet shadowedPages = new BitSet(0);
     /** Saves a hash table lookup for each filter probe. */
     private IndexCache.@Nullable Entry footerEntry;
 

@@ -20,10 +20,14 @@ final class CommitStepper {
     /** Applies while a commit waits. Without a pause, the steps fill segments, and all other databases wait for those (R3). */
     private static final long SHORT_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+    /** After this many steps, a commit runs as if another waited. Its pauses would otherwise exceed its caller's timeout. */
+    private static final int MAX_SLOW_STEP_COUNT = 1024;
+
     private static final class ActiveCommit {
         final LeaderWork work;
         final CompletableFuture<Void> decided = new CompletableFuture<>();
         boolean hasWaiter;
+        int stepCount;
 
         ActiveCommit(LeaderWork work) {
             this.work = work;
@@ -57,10 +61,11 @@ final class CommitStepper {
         view.retainPages();
         ActiveCommit active =
                 commitsByDatabase.computeIfAbsent(work.request.getDatabase(), name -> new ActiveCommit(work));
-        if (active.hasWaiter && !hasNeighbors) {
+        boolean isUrgent = ++active.stepCount > MAX_SLOW_STEP_COUNT || active.hasWaiter;
+        if (isUrgent && !hasNeighbors) {
             return work;
         }
-        long pauseNanos = active.hasWaiter ? SHORT_STEP_INTERVAL_NANOS : STEP_INTERVAL_NANOS;
+        long pauseNanos = isUrgent ? SHORT_STEP_INTERVAL_NANOS : STEP_INTERVAL_NANOS;
         return step -> eventLoop.schedule(pauseNanos, () -> work.execute(step));
     }
 
