@@ -128,7 +128,7 @@ public final class Committer {
         if (isStepped && request.getInternal().getUploadsCount() > 0) {
             locations = null;
         }
-        Manifest.Builder manifest = Manifest.newBuilder().setMessage(commit.getMessage());
+        Manifest.Builder manifest = Manifest.newBuilder().setMessage(ErasureMigration.redactMessage(request));
         for (TableChange change : commit.getChangesList()) {
             manifest.addTables(changeTable(change, locations));
         }

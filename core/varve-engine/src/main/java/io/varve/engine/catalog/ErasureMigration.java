@@ -7,7 +7,9 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.ShardCounter;
+import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.Manifest;
+import io.varve.protocol.v1.Request;
 import java.util.Optional;
 
 /** Extends erasure to a shard that release 0.1.0 wrote, which left removed values in its log and its index files. */
@@ -43,6 +45,21 @@ public final class ErasureMigration {
         }
         ShardCounter.ERASURE_START_POSITION.set(decision.getBatch(), decision.getLogPosition());
         return Optional.empty();
+    }
+
+    /**
+     * Returns the message to store for the commit {@code request}. A typed delete of release 0.1.0 has no job context, unlike
+     * those of all later releases, and its generated message loses the predicate.
+     */
+    static String redactMessage(Request request) {
+        Commit commit = request.getCommit();
+        return commit.getMessage().startsWith(GENERATED_MESSAGE_PREFIX)
+                        && !request.hasJob()
+                        && commit.getChangesList().stream()
+                                .anyMatch(change -> change.getRemovedBlockIdsCount() > 0
+                                        && !change.getExpectedMetadata().isEmpty())
+                ? REDACTED_MESSAGE
+                : commit.getMessage();
     }
 
     static boolean isComplete(IndexView view) {

@@ -33,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches the bytes of the store, and those of its zstd frames, at the moment that an erasure is reported complete. */
 class ErasureTest {
@@ -173,24 +172,48 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The node cannot tell the message that 0.1.0 generates from a user's",
-            withExceptions = AssertionError.class)
     void erasesPredicateThatCommandOfFirstReleaseSentAfterUpgrade() {
         startShard(1, IndexOptions.DEFAULT);
-        execute(fixture.newCommit("row"));
-        fixture.environment.runFor(Duration.ofMinutes(1));
-        Request.Builder deletion = fixture.newCommit();
-        deletion.getCommitBuilder()
-                .setMessage("Delete where email='" + SECRET + "'")
-                .getChangesBuilder(0)
-                .addRemovedBlockIds(1);
-        execute(deletion);
+        execute(prepareDeletion());
         execute(fixture.newRequest()
                 .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)));
         awaitErasure(ShardFixture.DATABASE, Load.IDLE);
 
         assertThat(findObjects(SECRET)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsEqualMessageOfJobOrRawCommit(boolean isJob) {
+        startShard(1, IndexOptions.DEFAULT);
+        Request.Builder deletion = prepareDeletion();
+        if (isJob) {
+            deletion.getJobBuilder().setRetriesConflicts(true);
+        } else {
+            deletion.getCommitBuilder().getChangesBuilder(0).clearExpectedMetadata();
+        }
+        execute(deletion);
+        execute(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)));
+        awaitErasure(ShardFixture.DATABASE, Load.IDLE);
+
+        assertThat(findObjects(SECRET)).isNotEmpty();
+    }
+
+    /** Commits a table with metadata, and returns the request with which release 0.1.0 deletes its row. */
+    private Request.Builder prepareDeletion() {
+        ByteString schema = ByteString.copyFromUtf8("schema");
+        Request.Builder creation = fixture.newCommit("row");
+        creation.getCommitBuilder().getChangesBuilder(0).setMetadata(schema);
+        execute(creation);
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        Request.Builder deletion = fixture.newCommit();
+        deletion.getCommitBuilder()
+                .setMessage("Delete where email='" + SECRET + "'")
+                .getChangesBuilder(0)
+                .setExpectedMetadata(schema)
+                .addRemovedBlockIds(1);
+        return deletion;
     }
 
     @Test
