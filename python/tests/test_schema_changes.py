@@ -1,6 +1,8 @@
 """Appends beside changes of their table's columns."""
 
 import asyncio
+import time
+from collections.abc import Callable
 from decimal import Decimal
 
 import pytest
@@ -8,7 +10,10 @@ from local_cluster import LocalCluster
 
 import varve
 from varve._job import Job
-from varve.v1.service_pb2 import Request, Response
+
+SWAP = ["rename-column a c", "rename-column b a", "rename-column c b"]
+
+AppendDelayer = Callable[[str, list[str]], None]
 
 
 def test_key_does_not_replay_other_decimal_with_equal_bytes(cluster: LocalCluster, database: varve.Database) -> None:
@@ -24,30 +29,79 @@ def test_key_does_not_replay_other_decimal_with_equal_bytes(cluster: LocalCluste
         cluster.run_command("expire", database.name, "--keep-versions=1", "--yes")
 
 
-@pytest.mark.parametrize(
-    "renames",
-    [
-        [("a", "c")],
-        pytest.param(
-            [("a", "c"), ("b", "a"), ("c", "b")],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="The swap may have preceded the call"),
-        ),
-    ],
-)
-def test_second_small_append_follows_renamed_column(
-    cluster: LocalCluster, database: varve.Database, monkeypatch: pytest.MonkeyPatch, renames: list[tuple[str, str]]
-) -> None:
-    async def send_after_rename(job: Job, request: Request) -> Response:
-        monkeypatch.undo()
-        for names in renames:
-            await asyncio.to_thread(cluster.run_command, "table", "rename-column", database.name, "events", *names)
-        return await job.send_attempt(request)
+def change_columns(cluster: LocalCluster, database: varve.Database, changes: list[str]) -> None:
+    for command, *arguments in map(str.split, changes):
+        if command == "expire":
+            cluster.run_command("expire", database.name, "--keep-versions=1", "--yes")
+        else:
+            cluster.run_command("table", command, database.name, "events", *arguments)
+
+
+@pytest.fixture
+def delay_append(cluster: LocalCluster, database: varve.Database, monkeypatch: pytest.MonkeyPatch) -> AppendDelayer:
+    """Creates the table with one row. The result makes changes before the next call of a method of `Job`."""
+
+    def delay_method(method_name: str, changes: list[str]) -> None:
+        method = getattr(Job, method_name)
+
+        async def call_after_changes(*arguments: object) -> object:
+            monkeypatch.setattr(Job, method_name, method)
+            # A change within the latency of one read counts as earlier than the call.
+            await asyncio.sleep(1)
+            await asyncio.to_thread(change_columns, cluster, database, changes)
+            return await method(*arguments)
+
+        monkeypatch.setattr(Job, method_name, call_after_changes)
 
     cluster.run_command("table", "create", database.name, "events", "a=BIGINT", "b=BIGINT")
     database.get_table("events").append({"a": [1], "b": [2]})
-    monkeypatch.setattr(Job, "send_attempt", send_after_rename)
-    database.get_table("events").append({"a": [1], "b": [2]})
-    assert database.get_snapshot().read_table("events").to_arrow().column(0).to_pylist() == [1, 1]
+    return delay_method
+
+
+def read_first_column(database: varve.Database) -> list[object]:
+    return list(database.get_snapshot().read_table("events").to_arrow().column(0).to_pylist())
+
+
+@pytest.mark.parametrize("changes", [SWAP[:1], [SWAP[0], "expire"]], ids=["history", "expired"])
+def test_second_small_append_follows_renamed_column(
+    database: varve.Database, delay_append: AppendDelayer, monkeypatch: pytest.MonkeyPatch, changes: list[str]
+) -> None:
+    read_clock = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: read_clock() + 60 * 10**9)
+    delay_append("send_attempt", changes)
+    database.get_table("events").append({"a": [3], "b": [4]})
+    assert read_first_column(database) == [1, 3]
+
+
+@pytest.mark.parametrize(
+    "changes", [SWAP, [*SWAP, "expire"], [SWAP[0], "add-column a=BIGINT"]], ids=["swap", "expired", "added"]
+)
+def test_refuses_running_append_whose_name_another_column_took(
+    database: varve.Database, delay_append: AppendDelayer, changes: list[str]
+) -> None:
+    delay_append("send_attempt", changes)
+    with pytest.raises(varve.RejectedError, match="took the name 'a'"):
+        database.get_table("events").append({"a": [3], "b": [4]})
+    database.get_table("events").append({"a": [5]})
+    assert read_first_column(database) == [1, None]
+
+
+@pytest.mark.parametrize("row_count", [1, 500_000])
+def test_follows_rename_before_first_read_of_schema(
+    cluster: LocalCluster, database: varve.Database, delay_append: AppendDelayer, row_count: int
+) -> None:
+    delay_append("begin_run", SWAP[:1])
+    with varve.connect(cluster.endpoints) as client:
+        client.get_database(database.name).get_table("events").append({"a": [3] * row_count})
+    assert read_first_column(database) == [1] + [3] * row_count
+
+
+def test_append_after_swap_uses_new_names(cluster: LocalCluster, database: varve.Database) -> None:
+    for _ in range(2):
+        database.get_table("events").append({"a": [1], "b": [2]})
+    change_columns(cluster, database, SWAP)
+    database.get_table("events").append({"a": [3], "b": [4]})
+    assert read_first_column(database) == [1, 1, 4]
 
 
 def test_refuses_name_that_was_renamed_before_the_call(cluster: LocalCluster, database: varve.Database) -> None:

@@ -7,23 +7,27 @@ import json
 import sys
 import time
 from collections import OrderedDict
+from typing import NamedTuple
 
-import pyarrow as pa
 import xxhash
 
 from varve._arrow import (
-    apply_renames,
     compute_max_row_count,
+    convert_frame,
     describe_schema,
+    find_reused_name,
+    list_new_names,
     read_column_widths,
     read_decimal_types,
+    rename_columns,
     serialize_chunks,
     split_chunk,
 )
 from varve._fingerprint import compute_fingerprint
+from varve._frames import Frame, omit_series_index
 from varve._job import Job, generate_request_id, is_unrecorded_conflict
 from varve._scan import check_typed_table
-from varve.errors import IdentityReusedError, NotFoundError, VersionExpiredError
+from varve.errors import IdentityReusedError, InvalidRequestError, NotFoundError, VersionExpiredError, create_rejection
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
 from varve.v1.commit_pb2 import Commit, CommitReceipt, TableChange, TransactionHandle
@@ -44,17 +48,25 @@ def _encode_arguments(table: str, columns: tuple[str, ...], offsets: tuple[tuple
     return json.dumps(["append", table, columns, offsets]).encode()
 
 
+class _TableState(NamedTuple):
+    """The metadata and the generation are empty if the table is absent in the version."""
+
+    version: int = 0
+    metadata: bytes = b""
+    generation: bytes = b""
+
+
 class MetadataCache:
     """The last known metadata of tables. The leader refuses a commit that names stale metadata."""
 
     def __init__(self) -> None:
-        self._entries: OrderedDict[tuple[str, str], bytes] = OrderedDict()
+        self._entries: OrderedDict[tuple[str, str], _TableState] = OrderedDict()
 
-    def get_metadata(self, database: str, table: str) -> bytes:
-        return self._entries.get((database, table), b"")
+    def get_state(self, database: str, table: str) -> _TableState:
+        return self._entries.get((database, table)) or _TableState()
 
-    def set_metadata(self, database: str, table: str, metadata: bytes) -> None:
-        self._entries[database, table] = metadata
+    def set_state(self, database: str, table: str, state: _TableState) -> None:
+        self._entries[database, table] = state
         if len(self._entries) > _MAX_CACHED_TABLE_COUNT:
             self._entries.popitem(last=False)
 
@@ -62,7 +74,11 @@ class MetadataCache:
 class Append:
     """One chunk travels in the commit itself, and more are staged in a transaction."""
 
-    def __init__(self, job: Job, cache: MetadataCache, commit: Commit, rows: pa.Table | pa.RecordBatch) -> None:
+    def __init__(self, job: Job, cache: MetadataCache, commit: Commit, frame: Frame) -> None:
+        self._start_time = time.monotonic()
+        self._table = commit.changes[0].table
+        self._cached_state = cache.get_state(job.database, self._table)
+        rows = convert_frame(frame)
         self._chunks = list(serialize_chunks(rows))
         self.byte_count = sum(map(len, self._chunks))
         self._columns = describe_schema(rows.schema).names
@@ -70,17 +86,20 @@ class Append:
         self._job = job
         self._cache = cache
         self._commit = commit
-        self._table = commit.changes[0].table
-        self._start_time_ms = time.time_ns() // 1_000_000
-        self._metadata_version = 0
-        self._table_generation = b""
+        self._state = _TableState()
         self._request = Request()
         self._request.job.retries_conflicts = True
         offsets = tuple((offset.name, offset.expected_value, offset.value) for offset in commit.offsets)
         arguments = _encode_arguments(self._table, self._columns, offsets)
         self._request.job.summary.arguments_digest = xxhash.xxh3_128_digest(arguments)
+        self._fingerprints: list[list[int]] = []
         if job.is_repeatable:
-            self._request.job.summary.result.extend(compute_fingerprint(arguments, rows))
+            self._fingerprints.append(compute_fingerprint(arguments, rows))
+            self._request.job.summary.result.extend(self._fingerprints[0])
+            # Release 0.3.0 committed the same call without the index.
+            if (values := omit_series_index(frame, rows)) is not None:
+                arguments = _encode_arguments(self._table, tuple(values.schema.names), offsets)
+                self._fingerprints.append(compute_fingerprint(arguments, values))
 
     async def commit_rows(self) -> CommitResult:
         await self._job.begin_run()
@@ -89,7 +108,7 @@ class Append:
         except IdentityReusedError as error:
             # The leader compares encoded blocks, which also depend on the table's schema and on the chunks.
             summary = error.failure.existing_commit.job
-            if not summary.result or summary.result != self._request.job.summary.result:
+            if list(summary.result) not in self._fingerprints:
                 raise
             replay = Request(commit=self._commit)
             replay.commit.expected_version = _UNREACHABLE_VERSION
@@ -132,14 +151,16 @@ class Append:
         commit = self._request.commit if self._request.HasField("commit") else self._request.commit_rows.commit
         types = read_decimal_types(commit.changes[0].expected_metadata, self._columns)
         try:
-            return not types or types == read_decimal_types((await self._read_table(receipt.version))[0], self._columns)
+            return not types or types == read_decimal_types(
+                (await self._read_table(receipt.version)).metadata, self._columns
+            )
         except VersionExpiredError:
             return False
 
     async def _get_known_metadata(self) -> bytes:
         """Returns the cached metadata, unless its schema lacks one of the columns."""
-        metadata = self._cache.get_metadata(self._job.database, self._table)
-        return await self._refresh_metadata() if not metadata or self._lacks_column(metadata) else metadata
+        metadata = self._cached_state.metadata
+        return await self._resolve_names() if not metadata or self._lacks_column(metadata) else metadata
 
     def _lacks_column(self, metadata: bytes) -> bool:
         widths = read_column_widths(metadata)
@@ -148,38 +169,52 @@ class Append:
     async def _send_inline_commit(self, metadata: bytes) -> Response:
         operation = self._request.commit_rows
         operation.commit.CopyFrom(self._commit)
-        operation.rows = self._chunks[0]
         change = operation.commit.changes[0]
-        change.expected_metadata = metadata
         while True:
+            operation.rows = self._chunks[0]
+            change.expected_metadata = metadata
             response = await self._job.send_attempt(self._request)
             if not response.HasField("failure"):
                 return response
             # Rows are also invalid for a stale schema that lacks one of their columns.
             if not is_unrecorded_conflict(response.failure) and response.failure.outcome_class != failures.INVALID:
                 return response
-            previous_version, previous_generation = self._metadata_version, self._table_generation
-            metadata = await self._refresh_metadata()
+            metadata = await self._resolve_names()
             if metadata == change.expected_metadata:
                 return response
-            previous_metadata = change.expected_metadata
-            # Cached metadata may be older than a rename that the caller knows of. Clocks may differ, so the
-            # start time decides only for names that would otherwise be refused.
-            if not previous_version and self._lacks_column(metadata):
-                previous_version, previous_metadata, previous_generation = await self._job.run_step(
-                    self._read_table_at_start()
-                )
-            renamed = apply_renames(operation.rows, previous_metadata, metadata) if previous_version else None
-            if (
-                renamed
-                and renamed != operation.rows
-                and not await self._job.run_step(self._may_be_replaced(previous_version, previous_generation))
-            ):
-                operation.rows = renamed
-            change.expected_metadata = metadata
+
+    async def _resolve_names(self) -> bytes:
+        """Returns the latest metadata, and gives the chunks the names that their columns have there."""
+        previous = self._state
+        metadata = await self._refresh_metadata()
+        if metadata not in (b"", (previous if previous.version else self._cached_state).metadata):
+            await self._job.run_step(self._follow_renames(previous))
+        return metadata
+
+    async def _follow_renames(self, previous: _TableState) -> None:
+        earlier = previous if previous.version else await self._read_table_at_start()
+
+        def find_conflict(new_names: tuple[str, ...]) -> str | None:
+            renames = dict(zip(self._columns, new_names, strict=True))
+            return find_reused_name(renames, earlier.metadata, self._state.metadata)
+
+        names = list_new_names(self._columns, earlier.metadata, self._state.metadata)
+        # A version that a clock chose never overrides a name that the table has.
+        is_ambiguous = not previous.version and find_conflict(self._columns) is not None
+        if names != self._columns and (is_ambiguous or await self._may_be_replaced(earlier)):
+            names = self._columns
+        if (name := find_conflict(names)) is not None:
+            message = (
+                f"Another column of table '{self._table}' took the name '{name}' during the append; "
+                "repeat it with the current names"
+            )
+            raise create_rejection(failures.Failure(code=failures.METADATA_CONFLICT, message=message))
+        if names != self._columns:
+            self._chunks = [rename_columns(chunk, names) for chunk in self._chunks]
+            self._columns = names
 
     async def _send_staged_commit(self, handle: TransactionHandle) -> Response:
-        metadata = await self._refresh_metadata()
+        metadata = await self._resolve_names()
         if self._row_count > (max_row_count := compute_max_row_count(self._columns, metadata)):
             self._chunks = [part for chunk in self._chunks for part in split_chunk(chunk, max_row_count)]
         batches = await self._job.run_step(self._stage_chunks(handle, metadata))
@@ -201,20 +236,21 @@ class Append:
             response = await self._job.send_attempt(self._request)
             if not is_unrecorded_conflict(response.failure):
                 return response
-            previous_version, previous_generation = self._metadata_version, self._table_generation
+            previous = self._state
             metadata = await self._refresh_metadata()
             if metadata in (b"", change.expected_metadata):
                 return response
-            if await self._job.run_step(self._may_be_replaced(previous_version, previous_generation)):
+            if await self._job.run_step(self._may_be_replaced(previous)):
                 return response
             change.ClearField("metadata")
             commit.transaction.sequence += 1
 
-    async def _may_be_replaced(self, version: int, generation: bytes) -> bool:
-        """A table that was replaced after `version` may use the staged blocks' column names for other columns."""
+    async def _may_be_replaced(self, earlier: _TableState) -> bool:
+        """A table that was replaced after `earlier` may use the staged blocks' column names for other columns."""
+        version, _, generation = earlier
         lacks_versions = False
-        while version < self._metadata_version:
-            listing = ListHistory(min_version=version + 1, max_version=self._metadata_version, oldest_first=True)
+        while version < self._state.version:
+            listing = ListHistory(min_version=version + 1, max_version=self._state.version, oldest_first=True)
             manifests = (await self._send_read(Request(list_history=listing))).history_page.manifests
             for manifest in manifests:
                 lacks_versions |= manifest.version != version + 1
@@ -226,7 +262,7 @@ class Append:
             if not manifests:
                 lacks_versions = True
                 break
-        return lacks_versions and not (generation and generation == self._table_generation)
+        return lacks_versions and not (generation and generation == self._state.generation)
 
     async def _stage_chunks(self, handle: TransactionHandle, metadata: bytes) -> list[EncodedRows]:
         limit = asyncio.Semaphore(_STAGING_CONCURRENCY)
@@ -247,41 +283,40 @@ class Append:
                 task.cancel()
 
     async def _refresh_metadata(self) -> bytes:
-        metadata = await self._job.run_step(self._fetch_metadata())
-        self._cache.set_metadata(self._job.database, self._table, metadata)
-        return metadata
+        self._state = await self._job.run_step(self._read_latest_table())
+        self._cache.set_state(self._job.database, self._table, self._state)
+        return self._state.metadata
 
-    async def _fetch_metadata(self) -> bytes:
-        """Returns empty bytes if the table is absent."""
+    async def _read_latest_table(self) -> _TableState:
         version = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot.version
         try:
-            metadata, self._table_generation = await self._read_table(version)
+            return await self._read_table(version)
         except VersionExpiredError:
-            return await self._fetch_metadata()
-        self._metadata_version = version
-        return metadata
+            return await self._read_latest_table()
 
-    async def _read_table_at_start(self) -> tuple[int, bytes, bytes]:
-        """Returns the version, metadata and generation at the start of the call. The version is 0 if it is gone."""
+    async def _read_table_at_start(self) -> _TableState:
+        """Returns the table at the start of the call, or the cached one if that version has expired."""
         try:
-            snapshot = GetSnapshot(as_of_time_ms=self._start_time_ms)
+            snapshot = GetSnapshot(as_of_age_ms=int((time.monotonic() - self._start_time) * 1000))
             version = (await self._send_read(Request(get_snapshot=snapshot))).snapshot.version
-            return version, *await self._read_table(version)
-        except (NotFoundError, VersionExpiredError):
-            return 0, b"", b""
+            return await self._read_table(version) if version < self._state.version else self._state
+        except VersionExpiredError:
+            return self._cached_state
+        except (NotFoundError, InvalidRequestError):
+            # No typed table had this name then.
+            return _TableState()
 
-    async def _read_table(self, version: int) -> tuple[bytes, bytes]:
-        """Returns the metadata and the generation in `version`, which are empty if the table is absent."""
+    async def _read_table(self, version: int) -> _TableState:
         try:
             listing = await self._send_read(
                 Request(list_blocks=ListBlocks(version=version, table=self._table, limit=1))
             )
         except NotFoundError as error:
             if error.code == "TABLE_NOT_FOUND":
-                return b"", b""
+                return _TableState(version)
             raise
         check_typed_table(self._table, listing.block_page.table.metadata)
-        return listing.block_page.table.metadata, listing.block_page.table_generation
+        return _TableState(version, listing.block_page.table.metadata, listing.block_page.table_generation)
 
     async def _send_read(self, request: Request) -> Response:
         request.database = self._job.database

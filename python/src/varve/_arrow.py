@@ -2,7 +2,7 @@
 
 import functools
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -67,14 +67,30 @@ def read_decimal_types(metadata: bytes, columns: tuple[str, ...]) -> list[pa.Dat
     return [types[name.lower()] for name in columns if name.lower() in types]
 
 
-def apply_renames(chunk: bytes, old_metadata: bytes, new_metadata: bytes) -> bytes:
-    """Returns `chunk` with the names that the columns of `old_metadata` have in `new_metadata`."""
+def list_new_names(columns: tuple[str, ...], old_metadata: bytes, new_metadata: bytes) -> tuple[str, ...]:
+    """Returns the names that `columns` of `old_metadata` have in `new_metadata`."""
     names = {_get_stored_name(field): field.name for field in _read_fields(new_metadata)}
     new_names = {field.name: names.get(_get_stored_name(field), field.name) for field in _read_fields(old_metadata)}
     renames = {old_name.lower(): name for old_name, name in new_names.items() if name != old_name}
+    return tuple(renames.get(name.lower(), name) for name in columns)
+
+
+def find_reused_name(new_names: Mapping[str, str], old_metadata: bytes, new_metadata: bytes) -> str | None:
+    """Returns a key of `new_names` that names one column in `old_metadata`, while its value names another one now."""
+    old, new = (
+        {field.name.lower(): _get_stored_name(field) for field in _read_fields(metadata)}
+        for metadata in (old_metadata, new_metadata)
+    )
+    for name, new_name in new_names.items():
+        if name.lower() in old and new_name.lower() in new and old[name.lower()] != new[new_name.lower()]:
+            return name
+    return None
+
+
+def rename_columns(chunk: bytes, names: tuple[str, ...]) -> bytes:
     rows = pa.ipc.open_stream(chunk).read_next_batch()
-    schema = pa.schema(field.with_name(renames.get(field.name.lower(), field.name)) for field in rows.schema)
-    return chunk if schema.names == rows.schema.names else b"".join((schema.serialize(), rows.serialize()))
+    schema = pa.schema(field.with_name(name) for field, name in zip(rows.schema, names, strict=True))
+    return b"".join((schema.serialize(), rows.serialize()))
 
 
 def _get_stored_name(field: pa.Field) -> bytes:

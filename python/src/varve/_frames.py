@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from varve._objects import convert_objects
 
@@ -33,6 +34,13 @@ def convert_to_arrow(frame: Frame) -> pa.Table | pa.RecordBatch:
     return pa.table(
         [_convert_column(str(name), values) for name, values in columns], [str(name) for name, _ in columns]
     )
+
+
+def omit_series_index(frame: Frame, rows: pa.Table | pa.RecordBatch) -> pa.Table | pa.RecordBatch | None:
+    """Returns `rows` without the index of the series in the dictionary `frame`, or None if they have none."""
+    if not isinstance(frame, Mapping) or len(frame) == rows.num_columns:
+        return None
+    return rows.select(range(rows.num_columns - len(frame), rows.num_columns))
 
 
 def _is_instance(value: object, module_name: str, class_name: str) -> bool:
@@ -124,7 +132,8 @@ def _convert_pandas_column(name: str, values: Frame) -> pa.Array | pa.ChunkedArr
         return _convert_pandas_column(name, used.categories).take(pa.array(used.codes, mask=used.codes < 0))
     is_native = _is_instance(values.dtype, "numpy", "dtype") and values.dtype.kind in "biufmM"
     if is_native or isinstance(values.dtype, pandas.DatetimeTZDtype) or hasattr(values.array, "__arrow_array__"):
-        return pa.array(values, from_pandas=True)
+        array = pa.array(values, from_pandas=True)
+        return array if isinstance(values.dtype, pandas.ArrowDtype) else _check_finite_times(name, array)
     # A column of pandas marks a missing value with NaN, NaT or NA. Within a list or a struct, NaN is a value.
     pairs = zip(values, values.isna(), strict=True)
     return convert_objects(name, [None if is_missing else value for value, is_missing in pairs])
@@ -148,5 +157,16 @@ def _convert_numpy_column(name: str, values: Frame) -> pa.Array | pa.ChunkedArra
     array = convert_objects(name, values.tolist()) if values.dtype.kind in "OSU" and len(values) else pa.array(values)
     if array.type == pa.date32() and values.dtype.kind == "M":
         days = pa.array(values.view("int64"), mask=array.is_null().to_numpy(zero_copy_only=False))
-        return days.cast(pa.int32()).cast(pa.date32())
+        array = days.cast(pa.int32()).cast(pa.date32())
+    return _check_finite_times(name, array)
+
+
+def _check_finite_times(name: str, array: pa.Array) -> pa.Array:
+    """NumPy has no infinite time, but its extremes have the bits of DuckDB's. Nodes check those in nanoseconds."""
+    if pa.types.is_date32(array.type) or (pa.types.is_timestamp(array.type) and array.type.unit != "ns"):
+        infinity = (1 << array.type.bit_width - 1) - 1
+        if {infinity, -infinity} & set(pc.min_max(array.view(f"int{array.type.bit_width}")).as_py().values()):
+            raise ValueError(
+                f"Column '{name}' has the first or the last time of {array.type}, which SQL would read as an infinity"
+            )
     return array

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from concurrent.futures import Future
 
 from varve._append import Append, MetadataCache
-from varve._arrow import convert_frame, is_small_frame
+from varve._arrow import is_small_frame
 from varve._frames import Frame
 from varve._job import Job
 from varve._runner import Runner
@@ -69,4 +69,4 @@ class Table:
         commit.changes.add(table=self.name)
         for name, (expected_value, value) in sorted((offsets or {}).items()):
             commit.offsets.add(name=name, expected_value=expected_value, value=value)
-        return Append(job, self._cache, commit, convert_frame(frame))
+        return Append(job, self._cache, commit, frame)

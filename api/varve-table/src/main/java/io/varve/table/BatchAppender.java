@@ -1,5 +1,8 @@
 package io.varve.table;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.varve.client.CommitBuilder;
@@ -12,7 +15,9 @@ import io.varve.client.VersionConflictException;
 import io.varve.client.VersionExpiredException;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -36,22 +41,7 @@ final class BatchAppender {
 
     private final Database database;
     private final String table;
-    private volatile @Nullable Target lastTarget;
-
-    /** How a table with {@code metadata} stores rows that have {@code arrowSchema}. */
-    private static final class Target {
-        final Schema arrowSchema;
-        final TableSchema schema;
-        final List<Column> storedColumns;
-        final byte[] metadata;
-
-        Target(Schema arrowSchema, TableSchema schema, @Nullable TableSnapshot base) {
-            this.arrowSchema = arrowSchema;
-            this.schema = schema;
-            storedColumns = base == null ? schema.columns() : base.mapToStoredColumns(schema);
-            metadata = base == null ? schema.toMetadata() : base.getMetadata();
-        }
-    }
+    private volatile @Nullable AppendTarget lastTarget;
 
     BatchAppender(Database database, String table) {
         this.database = database;
@@ -85,10 +75,14 @@ final class BatchAppender {
 
     private CompletableFuture<CommitResult> startAppend(
             Job job, VectorSchemaRoot rows, WriteOptions options, boolean isBlocking) {
-        Target target = getTarget(rows.getSchema());
+        Stopwatch callTimer = Stopwatch.createStarted();
+        AppendTarget rememberedTarget = lastTarget;
+        boolean isRemembered =
+                rememberedTarget != null && rememberedTarget.arrowSchema().equals(rows.getSchema());
+        AppendTarget target = isRemembered ? requireNonNull(rememberedTarget) : assumeTarget(rows.getSchema());
         if (!BlockBuilder.fitsOneBlock(rows)) {
             try (TableTransaction transaction = new TableTransaction(job)) {
-                transaction.newAppend(table, target.schema).writeImmutableRows(rows);
+                transaction.newAppend(table, target.schema()).writeImmutableRows(rows);
                 transaction.commit(options);
                 return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
             }
@@ -97,20 +91,23 @@ final class BatchAppender {
         Run run;
         try (BufferAllocator allocator = new RootAllocator()) {
             run = new Run(
-                    job, options, isBlocking, target, BlockBuilder.encodeBlocks(rows, target.storedColumns, allocator));
+                    job,
+                    options,
+                    isBlocking,
+                    callTimer,
+                    target,
+                    isRemembered,
+                    BlockBuilder.encodeBlocks(rows, target.storedColumns(), allocator));
         }
         return run.sendCommit(target, null);
     }
 
     /** At first it assumes that the table has exactly the columns of the rows. */
-    private Target getTarget(Schema arrowSchema) {
-        Target target = lastTarget;
-        if (target == null || !target.arrowSchema.equals(arrowSchema)) {
-            TableSchema schema = ArrowRows.inferSchema(arrowSchema, ArrowRows.NO_DICTIONARIES);
-            BlockWriter.checkFields(schema, arrowSchema.getFields());
-            target = new Target(arrowSchema, schema, null);
-            lastTarget = target;
-        }
+    private AppendTarget assumeTarget(Schema arrowSchema) {
+        TableSchema schema = ArrowRows.inferSchema(arrowSchema, ArrowRows.NO_DICTIONARIES);
+        BlockWriter.checkFields(schema, arrowSchema.getFields());
+        AppendTarget target = AppendTarget.ofNewTable(arrowSchema, schema);
+        lastTarget = target;
         return target;
     }
 
@@ -118,16 +115,27 @@ final class BatchAppender {
         private final Job job;
         private final WriteOptions options;
         private final boolean isBlocking;
-        private final Target firstTarget;
+        private final Stopwatch callTimer;
+        private final AppendTarget firstTarget;
+        private final boolean isRemembered;
         private final List<EncodedBlock> blocks;
 
-        Run(Job job, WriteOptions options, boolean isBlocking, Target firstTarget, List<EncodedBlock> blocks) {
+        Run(
+                Job job,
+                WriteOptions options,
+                boolean isBlocking,
+                Stopwatch callTimer,
+                AppendTarget firstTarget,
+                boolean isRemembered,
+                List<EncodedBlock> blocks) {
             this.job = job;
             this.options = options;
             this.isBlocking = isBlocking;
+            this.callTimer = callTimer;
             this.firstTarget = firstTarget;
+            this.isRemembered = isRemembered;
             this.blocks = blocks;
-            List<String> arguments = TableWriter.listArguments("append", table, firstTarget.schema);
+            List<String> arguments = TableWriter.listArguments("append", table, firstTarget.schema());
             if (job.isRepeatable()) {
                 blocks.forEach(block -> arguments.add(block.hashRows()));
             }
@@ -136,18 +144,18 @@ final class BatchAppender {
         }
 
         /** Creates the table if {@code snapshotWithoutTable} is not null. */
-        CompletableFuture<CommitResult> sendCommit(Target target, @Nullable Snapshot snapshotWithoutTable) {
+        CompletableFuture<CommitResult> sendCommit(AppendTarget target, @Nullable Snapshot snapshotWithoutTable) {
             CommitBuilder commit = options.applyTo(job.getDatabase().newCommit());
             if (snapshotWithoutTable == null) {
-                commit.expectTableMetadata(table, target.metadata);
+                commit.expectTableMetadata(table, target.metadata());
             } else {
                 commit.expectTablesUnchanged(snapshotWithoutTable.getVersion(), table)
-                        .setRequiredTableMetadata(table, target.metadata);
+                        .setRequiredTableMetadata(table, target.metadata());
             }
             for (EncodedBlock block : blocks) {
-                EncodedBlock stored = target.storedColumns.equals(firstTarget.storedColumns)
+                EncodedBlock stored = target.storedColumns().equals(firstTarget.storedColumns())
                         ? block
-                        : block.renameColumns(target.storedColumns);
+                        : block.renameColumns(target.storedColumns());
                 commit.addBlock(table, stored.content, stored.metadata, BlockSections::compressContent);
             }
             return startCall(commit::commit, commit::commitAsync)
@@ -166,24 +174,71 @@ final class BatchAppender {
         }
 
         private CompletableFuture<CommitResult> retryCommit(Snapshot snapshot) {
-            return startCall(() -> snapshot.getTable(table), () -> snapshot.getTableAsync(table))
-                    .handle((info, error) -> {
-                        boolean isAbsent = error != null
-                                && Futures.unwrapCause(error) instanceof NotFoundException absence
-                                && absence.getCode() == FailureCode.TABLE_NOT_FOUND;
-                        if (error != null && !isAbsent) {
-                            return Futures.unwrapCause(error) instanceof VersionExpiredException
-                                    ? retryCommit()
-                                    : CompletableFuture.<CommitResult>failedFuture(error);
+            return readTable(snapshot)
+                    .handle((latest, error) -> {
+                        if (error == null) {
+                            return selectTarget(latest).thenCompose(target -> sendCommit(target, null));
                         }
-                        Target target = new Target(
-                                firstTarget.arrowSchema,
-                                firstTarget.schema,
-                                isAbsent ? null : new TableSnapshot(snapshot, info));
-                        lastTarget = target;
-                        return sendCommit(target, isAbsent ? snapshot : null);
+                        if (Futures.unwrapCause(error) instanceof NotFoundException absence
+                                && absence.getCode() == FailureCode.TABLE_NOT_FOUND) {
+                            return sendCommit(rememberTarget(null), snapshot);
+                        }
+                        return Futures.unwrapCause(error) instanceof VersionExpiredException
+                                ? retryCommit()
+                                : CompletableFuture.<CommitResult>failedFuture(error);
                     })
                     .thenCompose(result -> result);
+        }
+
+        private CompletableFuture<TableSnapshot> readTable(Snapshot snapshot) {
+            return startCall(() -> snapshot.getTable(table), () -> snapshot.getTableAsync(table))
+                    .thenApply(info -> new TableSnapshot(snapshot, info));
+        }
+
+        /** The names of the rows are those of the table at the start of the call, or the remembered ones if that has expired. */
+        private CompletableFuture<AppendTarget> selectTarget(TableSnapshot latest) {
+            Duration callAge = callTimer.elapsed();
+            return startCall(() -> database.getSnapshotByAge(callAge), () -> database.getSnapshotByAgeAsync(callAge))
+                    .thenCompose(start -> start.getVersion() < latest.getVersion()
+                            ? readTable(start)
+                            : CompletableFuture.completedFuture(latest))
+                    .handle((earlier, error) -> {
+                        if (error == null) {
+                            return followColumns(earlier, latest);
+                        }
+                        Throwable cause = Futures.unwrapCause(error);
+                        if (cause instanceof VersionExpiredException) {
+                            return isRemembered ? followColumns(firstTarget.base(), latest) : rememberTarget(latest);
+                        }
+                        if (cause instanceof NotFoundException || cause instanceof TableException) {
+                            // No typed table had this name then.
+                            return rememberTarget(latest);
+                        }
+                        throw new CompletionException(cause);
+                    });
+        }
+
+        /** A clock chose {@code earlier}, so it never overrides a name that {@code latest} has. */
+        private AppendTarget followColumns(@Nullable TableSnapshot earlier, TableSnapshot latest) {
+            firstTarget.findReusedName(earlier, latest).ifPresent(name -> {
+                lastTarget = null;
+                throw new TableException(
+                        "Another column of table '%s' took the name '%s' during the append; repeat it with the current names"
+                                .formatted(table, name));
+            });
+            Optional<AppendTarget> followed = firstTarget.followRenames(earlier, latest);
+            if (followed.isEmpty()) {
+                return rememberTarget(latest);
+            }
+            // Later calls must use the new names.
+            lastTarget = null;
+            return followed.get();
+        }
+
+        private AppendTarget rememberTarget(@Nullable TableSnapshot latest) {
+            AppendTarget target = firstTarget.resolveNames(latest);
+            lastTarget = target;
+            return target;
         }
     }
 }

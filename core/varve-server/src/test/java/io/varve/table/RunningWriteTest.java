@@ -3,11 +3,13 @@ package io.varve.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -15,8 +17,8 @@ import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunningWriteTest extends TransactionTestBase {
     @Test
@@ -67,17 +69,42 @@ class RunningWriteTest extends TransactionTestBase {
                 .hasMessageContaining("may have been replaced or restored");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void smallAppendInTransitFollowsRename(boolean remembersSchema, boolean expiresHistory) {
+        Table table = new Table(observedDatabase, "t");
+        appendRow(remembersSchema ? table : new Table(database, "t"), new Row(1, 2));
+        runDuringNextCommit(this::renameColumn, expiresHistory);
+
+        appendRow(table, new Row(3, 4));
+
+        assertThatThrownBy(() -> appendRow(table, new Row(5, 6))).hasMessageContaining("no column 'value'");
+        new Table(database, "t").renameColumn("amount", "value", WriteOptions.DEFAULT);
+        assertThat(readRows()).containsExactly(new Row(1, 2), new Row(3, 4));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void refusesSmallAppendInTransitDuringSwap(boolean remembersSchema, boolean expiresHistory) {
+        Table table = new Table(observedDatabase, "t");
+        appendRow(remembersSchema ? table : new Table(database, "t"), new Row(1, 2));
+        runDuringNextCommit(this::swapColumns, expiresHistory);
+
+        assertThatThrownBy(() -> appendRow(table, new Row(3, 4)))
+                .isInstanceOf(TableException.class)
+                .hasMessageContaining("took the name 'id'");
+
+        appendRow(table, new Row(5, 6));
+        assertThat(readRows()).containsExactly(new Row(2, 1), new Row(5, 6));
+    }
+
     @Test
-    @ExpectedToFail("A client that remembers the schema cannot tell whether the rename came before the call")
-    void smallAppendInTransitFollowsRename() {
-        try (BufferAllocator allocator = new RootAllocator();
-                VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator)) {
-            rows.setRowCount(1);
-            Table table = new Table(observedDatabase, "t");
-            long version = table.append(rows, WriteOptions.DEFAULT).version();
-            beforeCommits.add(this::renameColumn);
-            assertThat(table.append(rows, WriteOptions.DEFAULT).version()).isEqualTo(version + 2);
-        }
+    void smallAppendAfterSwapUsesNewNames() {
+        Table table = new Table(database, "t");
+        appendRow(table, new Row(1, 2));
+        swapColumns();
+        appendRow(table, new Row(3, 4));
+        assertThat(readRows()).containsExactly(new Row(2, 1), new Row(3, 4));
     }
 
     /** Release 0.1.0 stored no arguments with a key, so only the leader can compare the blocks. */
@@ -100,6 +127,33 @@ class RunningWriteTest extends TransactionTestBase {
 
     private void renameColumn() {
         new Table(database, "t").renameColumn("value", "amount", WriteOptions.DEFAULT);
+    }
+
+    private void swapColumns() {
+        renameColumn();
+        new Table(database, "t").renameColumn("id", "value", WriteOptions.DEFAULT);
+        new Table(database, "t").renameColumn("amount", "id", WriteOptions.DEFAULT);
+    }
+
+    private void runDuringNextCommit(Runnable changes, boolean expiresHistory) {
+        beforeCommits.add(() -> {
+            // A change within the latency of one read counts as earlier than the call.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            changes.run();
+            if (expiresHistory) {
+                database.expireVersions(ExpiryRule.keepVersions(1));
+            }
+        });
+    }
+
+    private static void appendRow(Table table, Row row) {
+        try (BufferAllocator allocator = new RootAllocator();
+                VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator)) {
+            ((BigIntVector) rows.getVector(0)).setSafe(0, row.id());
+            ((BigIntVector) rows.getVector(1)).setSafe(0, row.value());
+            rows.setRowCount(1);
+            table.append(rows, WriteOptions.DEFAULT);
+        }
     }
 
     private void appendDuring(Runnable changes) {
