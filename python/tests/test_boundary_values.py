@@ -8,6 +8,7 @@ from decimal import Decimal
 from fractions import Fraction
 from typing import Any
 
+import duckdb
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -191,9 +192,49 @@ def test_refuses_map_keys_that_sql_finds_equal(database: varve.Database, keys: l
     database.get_table("events").append({"x": pa.MapArray.from_arrays([0, 1, 2], keys, [1, 2])})
 
 
-@pytest.mark.xfail(strict=True, raises=varve.AlreadyCommittedError, reason="The repeat also has the index as a column")
 def test_replays_keyed_append_that_dropped_series_index(database: varve.Database) -> None:
     totals = pd.Series([1, 2], pd.Index(["Lima", "Oslo"], name="city"))
     # Release 0.3.0 sent only the values of a series.
     database.get_table("events").append({"total": totals.array}, idempotency_key="job")
     assert database.get_table("events").append({"total": totals}, idempotency_key="job").replayed
+    for other_frame in ({"total": totals + 1}, totals.to_frame("total")):
+        with pytest.raises(varve.AlreadyCommittedError):
+            database.get_table("events").append(other_frame, idempotency_key="job")
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        *(np.array([sign * (2**63 - 1)], f"datetime64[{unit}]") for unit in ("s", "ms", "us") for sign in (1, -1)),
+        np.array([2**31 - 1], "datetime64[D]"),
+        pd.Series(np.array([2**63 - 1], "datetime64[us]")),
+        pd.Series(np.array([2**63 - 1], "datetime64[us]")).dt.tz_localize("UTC"),
+    ],
+)
+def test_refuses_numpy_time_that_sql_reads_as_infinity(database: varve.Database, values: object) -> None:
+    with pytest.raises(ValueError, match="'x' has the first or the last time"):
+        database.get_table("events").append({"x": values})
+
+
+def test_keeps_infinity_of_query_result(database: varve.Database) -> None:
+    database.get_table("events").append(database.sql("SELECT 'infinity'::TIMESTAMP AS x").to_arrow())
+    database.get_table("events").append({"x": ["infinity"]})
+    assert database.sql("SELECT x::VARCHAR AS x FROM events").to_arrow()["x"].to_pylist() == ["infinity"] * 2
+
+
+def test_refuses_leading_zeros_of_nested_bignum(cluster: LocalCluster, database: varve.Database) -> None:
+    cluster.run_command("table", "create", database.name, "events", "x=BIGNUM[]")
+    for value in (["1", "007"], "[007]"):
+        with pytest.raises(varve.InvalidRequestError, match="column 'x'"):
+            database.get_table("events").append({"x": [None, value]})
+    database.get_table("events").append({"x": [["0", None, "-70"], None, []]})
+
+
+@pytest.mark.xfail(
+    tuple(map(int, duckdb.__version__.split(".")[:3])) < (2, 0, 1),
+    strict=True,
+    raises=AssertionError,
+    reason="DuckDB prints twice the value",
+)
+def test_cast_of_power_of_two_to_text_keeps_its_value(database: varve.Database) -> None:
+    assert float(database.sql("SELECT pow(2, 81)::VARCHAR").to_arrow()[0][0].as_py()) == 2**81

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.NullVector;
-import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -22,6 +21,13 @@ import org.apache.arrow.vector.types.pojo.Schema;
 public final class ArrowRows {
     /** Marks the text of a nested value as JSON, as in RFC 7464. In SQL text, {@code [null]} holds the JSON value null. */
     public static final String JSON_TEXT_PREFIX = "\u001e";
+
+    /**
+     * Matches what Python prints for a missing value, a NumPy array that starts with one, bytes and a NumPy scalar. Within the
+     * text of a nested value, such a string must have quotes.
+     */
+    public static final String PYTHON_VALUE_PATTERN =
+            "(?s)(None|nan|NaT|<NA>)(\\s+(None|nan|NaT|<NA>)(\\s.*)?|\\s+b?['\"].*)?|b['\"].*['\"]|np\\.\\w+\\(.*";
 
     static final DictionaryProvider NO_DICTIONARIES = new DictionaryProvider.MapDictionaryProvider();
 
@@ -181,13 +187,21 @@ public final class ArrowRows {
         }
     }
 
-    /** Copies a nested vector even if it has the layout, because DuckDB requires that the children of a null are null. */
     static void convertVector(FieldVector source, DictionaryProvider dictionaries, FieldVector target, Column column) {
-        if (column.type().name().equals("BIGNUM")
-                && source instanceof VariableWidthFieldVector texts
-                && !"BIGNUM".equals(source.getField().getMetadata().get(ArrowTypes.TYPE_KEY))) {
-            checkLeadingZeros(texts, column);
+        copyVector(source, dictionaries, target, column);
+        if (column.type().containsType(ArrowRows::isBignum)
+                && !source.getField()
+                        .getMetadata()
+                        .getOrDefault(ArrowTypes.TYPE_KEY, "")
+                        .contains("BIGNUM")) {
+            target.setValueCount(source.getValueCount());
+            checkLeadingZeros(target, column.type(), column);
         }
+    }
+
+    /** Copies a nested vector even if it has the layout, because DuckDB requires that the children of a null are null. */
+    private static void copyVector(
+            FieldVector source, DictionaryProvider dictionaries, FieldVector target, Column column) {
         if (!column.type().isNested()
                 && source.getClass() == target.getClass()
                 && ArrowTypes.hasLayout(source.getField(), column.type())) {
@@ -202,13 +216,25 @@ public final class ArrowRows {
     }
 
     /** A BIGNUM is stored as its text, but SQL would read a code such as 007 without its zeros. */
-    private static void checkLeadingZeros(VariableWidthFieldVector texts, Column column) {
-        for (int index = 0; index < texts.getValueCount(); index++) {
+    private static void checkLeadingZeros(FieldVector vector, ColumnType type, Column column) {
+        List<FieldVector> children = vector.getChildrenFromFields();
+        for (int index = 0; index < children.size(); index++) {
+            checkLeadingZeros(children.get(index), type.getChildType(index), column);
+        }
+        for (int index = 0; isBignum(type) && index < vector.getValueCount(); index++) {
             WorkMeter.recordWork(0);
-            String text = String.valueOf(texts.getObject(index));
-            if (text.startsWith("-0") || (text.startsWith("0") && text.length() > 1)) {
+            String text = String.valueOf(vector.getObject(index));
+            if (hasLeadingZero(text)) {
                 throw new InexactValueException(column, text);
             }
         }
+    }
+
+    static boolean isBignum(ColumnType type) {
+        return type.name().equals("BIGNUM");
+    }
+
+    static boolean hasLeadingZero(String text) {
+        return text.startsWith("-0") || (text.startsWith("0") && text.length() > 1);
     }
 }

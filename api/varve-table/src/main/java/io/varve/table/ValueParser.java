@@ -41,16 +41,14 @@ final class ValueParser {
 
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.)");
 
-    /** Occurs in exactly the strings that SQL text quotes. */
-    private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)^(null)?\\z|^\\s|\\s\\z|[\"'(),:=\\[\\]{}]");
+    private static final Pattern PYTHON_VALUE = Pattern.compile(ArrowRows.PYTHON_VALUE_PATTERN);
+    private static final Set<Kind> STRING_KINDS = Set.of(Kind.VARCHAR, Kind.BLOB, Kind.ENUM);
 
     private final String text;
     private final boolean isStoredText;
     private int position;
     private long attemptCount;
     private boolean isJsonText;
-    private boolean hasQuotedWord;
-    private boolean hasUnquotedNone;
 
     private ValueParser(String text, boolean isJsonText, boolean isStoredText) {
         this.isStoredText = isStoredText;
@@ -121,9 +119,10 @@ final class ValueParser {
             default -> {
                 boolean isQuoted = text.startsWith("'", position) || text.startsWith("\"", position);
                 String scalar = readScalar(delimiters, type.getKind() == Kind.JSON);
-                if (type.getKind() == Kind.VARCHAR && !isStoredText) {
-                    checkQuoting(scalar, isQuoted);
+                if (!isQuoted && !delimiters.isEmpty() && !isStoredText && STRING_KINDS.contains(type.getKind())) {
+                    checkArgument(!PYTHON_VALUE.matcher(scalar).matches());
                 }
+                checkArgument(isStoredText || !ArrowRows.isBignum(type) || !ArrowRows.hasLeadingZero(scalar));
                 writeScalar(
                         target,
                         index,
@@ -132,14 +131,6 @@ final class ValueParser {
                                 : ScalarText.parseValue(scalar, type));
             }
         }
-    }
-
-    /** SQL text has single quotes, and only where it needs them. Other quotes may be Python's, whose None or nan is no string. */
-    private void checkQuoting(String scalar, boolean isQuoted) {
-        hasQuotedWord = hasQuotedWord
-                || (isQuoted && (isJsonText || !NEEDS_QUOTES.matcher(scalar).find()));
-        hasUnquotedNone |= !isQuoted && (scalar.equals("None") || scalar.equals("nan"));
-        checkArgument(!hasQuotedWord || !hasUnquotedNone);
     }
 
     private void readElements(ColumnType type, @Nullable FieldVector target, int index) {
@@ -165,12 +156,12 @@ final class ValueParser {
                 int index = startValue(entries, offset + entry);
                 // A JSON key is a string with the text of a value of any type.
                 boolean isJson = text.startsWith("\"", position);
+                String jsonKey = isJson ? readScalar(":", false) : "";
                 checkArgument(
                         isJson
-                                ? new ValueParser(readScalar(":", false), false, isStoredText)
-                                        .readWholeText(keyType, keys, index)
+                                ? new ValueParser(jsonKey, false, isStoredText).readWholeText(keyType, keys, index)
                                 : readNullable(keyType, "=", keys, index));
-                String keyText = SPACE.trimFrom(text.substring(start, position));
+                String keyText = isJson ? '"' + jsonKey : SPACE.trimFrom(text.substring(start, position));
                 checkArgument(keyTexts.add(keyText));
                 WorkMeter.reserveBytes(estimateKeyBytes(keyText));
                 checkArgument(skipSymbol(isJson ? ':' : '='));

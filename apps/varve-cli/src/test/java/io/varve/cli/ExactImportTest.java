@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import stores each value exactly, or names its column and commits nothing. */
 class ExactImportTest extends TableCommandTestBase {
@@ -239,6 +238,7 @@ class ExactImportTest extends TableCommandTestBase {
         VARCHAR[]   | [""O'Brien"", None]
         TIMESTAMP_NS[] | ['2262-04-11 23:47:16.854775807']
         DATE[]      | [5881580-07-11]
+        BIGNUM[]    | [007]
         FLOAT[]     | [131072.01]
         DOUBLE[]    | [90071992547409.93]
         TIMESTAMP[] | ['2027-01-01 41:00:00']
@@ -369,11 +369,24 @@ class ExactImportTest extends TableCommandTestBase {
         assertThat(queryRows("SELECT x = " + expected + " FROM t")).isEqualTo("[[true]]");
     }
 
-    @Test
-    void readsUnquotedNoneOfSqlTextAsString() throws IOException {
-        importText("t", "a.csv", "x\n\"[None, '', 'null', ' a', 'a ', 'a:b', 'a\\'b']\"", "--type=x=VARCHAR[]")
-                .assertExitCode(0);
-        assertThat(queryRows("SELECT x[1], len(x) FROM t")).isEqualTo("[['None',7]]");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "['None', NULL, 'nan', 'NaT', '<NA>', 'None None', 'None,', $$None 'a'$$, $$b'a'$$, 'banana', 'null', '', ' a', 'a ', 'a:b']",
+                "{'None': 'None', 'number': 'nan'::DOUBLE, 'json': ['null'::JSON]}",
+                "MAP {'None': ['nan']::VARCHAR[1], 'None,': NULL}",
+                "['None'::BLOB, 'a\\x27b,'::BLOB, '\\xFF'::BLOB]",
+                "['None'::ENUM('None')]",
+                "MAP {['None']: union_value(text := 'None')}"
+            })
+    void restoresTextThatResemblesPythonFromCsvExport(String value) {
+        Path arrow = directory.resolve("a.arrow");
+        Path csv = directory.resolve("a.csv");
+        runJson("sql", database, "SELECT " + value + " AS x", "--file", arrow).assertExitCode(0);
+        runJson("import", database, "t", arrow).assertExitCode(0);
+        runJson("export", database, "t", "--file", csv).assertExitCode(0);
+        runJson("import", database, "t", csv).assertExitCode(0);
+        assertThat(queryRows("SELECT count(x), count(DISTINCT x) FROM t")).isEqualTo("[[2,1]]");
     }
 
     @ParameterizedTest
@@ -385,10 +398,36 @@ class ExactImportTest extends TableCommandTestBase {
         assertRefused(importText("t", "a.csv", "x\n\"" + text + "\"", "--type=x=" + type), "'x' has a map with keys");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        VARCHAR[]         | [None]
+        VARCHAR[]         | ['a,b', nan]
+        VARCHAR[]         | [<NA>]
+        VARCHAR[]         | [NaT]
+        VARCHAR[]         | [None 'a' 'b']
+        VARCHAR[]         | [None None]
+        VARCHAR[]         | [np.str_('a')]
+        BLOB[]            | [None]
+        BLOB[]            | [b'a']
+        ENUM('None')[]    | [None]
+        STRUCT(a VARCHAR) | {'a': None}
+        """)
+    void refusesUnquotedPythonValue(String type, String text) throws IOException {
+        assertRefused(importText("t", "a.csv", "x\n\"" + text + "\"", "--type=x=" + type), "as JSON, or quote");
+    }
+
     @Test
-    @ExpectedToFail("[None] is also the SQL text of a list with the string 'None'")
-    void refusesPythonListOfOnlyNone() throws IOException {
-        assertRefused(importText("t", "a.csv", "x\n[None]", "--type=x=VARCHAR[]"), "column 'x'");
+    void namesLineOfMapKeyInTwoSpellings() throws IOException {
+        assertRefused(
+                importText("t", "a.jsonl", "{\"x\":{\"a\":1,\"\\u0061\":2}}", "--type=x=MAP(VARCHAR, INTEGER)"),
+                "line 1: column 'x'");
+    }
+
+    @Test
+    void createsColumnsWithEqualsSignInNameOrType() {
+        runJson("table", "create", database, "t", "a=b=BIGINT", "x=STRUCT(\"a=b\" BIGINT)", "it's=ENUM('=', '<=')")
+                .assertExitCode(0);
+        assertThat(listTypes("t")).containsExactly("BIGINT", "STRUCT(\"a=b\" BIGINT)", "ENUM('=', '<=')");
     }
 
     @Test

@@ -9,11 +9,15 @@ import io.varve.table.Column;
 import io.varve.table.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "create", description = "Creates a typed table with no rows.")
 final class TableCreateCommand extends TableMutationCommand {
+    /** A name may have equals signs anywhere, and a type only within quotes. */
+    private static final Pattern DEFINITION = Pattern.compile("(?s)(.+?)=((?:[^='\"]++|'[^']*+'|\"[^\"]*+\")++)");
 
     @Parameters(
             index = "2..*",
@@ -32,14 +36,12 @@ final class TableCreateCommand extends TableMutationCommand {
         try (SqlSession session = SqlSession.openAsync().join()) {
             return definitions.stream()
                     .map(definition -> {
-                        int separator = definition.lastIndexOf('=');
+                        Matcher parts = DEFINITION.matcher(definition);
                         checkArgument(
-                                separator > 0,
+                                parts.matches(),
                                 "The column is '%s'; expected COLUMN=TYPE, such as id=BIGINT",
                                 definition);
-                        return new Column(
-                                definition.substring(0, separator),
-                                session.parseType(definition.substring(separator + 1)));
+                        return new Column(parts.group(1), session.parseType(parts.group(2)));
                     })
                     .toList();
         }

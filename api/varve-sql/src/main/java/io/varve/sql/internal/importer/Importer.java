@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Ascii;
 import io.varve.sql.file.ImportOptions;
 import io.varve.sql.internal.query.SqlSession;
+import io.varve.table.ArrowRows;
 import io.varve.table.Column;
 import io.varve.table.InexactValueException;
 import io.varve.table.TableAppender;
@@ -40,6 +41,8 @@ public final class Importer {
 
     private static final String MEMORY_LIMIT = "2GiB";
     private static final Pattern INEXACT_VALUE = Pattern.compile("varve_inexact_value:(\\d+):(\\p{XDigit}*)");
+    private static final Pattern PYTHON_VALUE =
+            Pattern.compile("[\\[{,:=] *(" + ArrowRows.PYTHON_VALUE_PATTERN + ")[,=\\]}]");
 
     private final SqlSession session;
     private final ImportOptions options;
@@ -287,6 +290,10 @@ public final class Importer {
                 && ValueConverter.isNumber(column.type())
                 && value.matches("[-\\d.,]*(,\\d+|,\\d+\\.\\d+|\\.\\d{3})")) {
             advice = "; for a decimal comma or thousands separators, pass --decimal-separator";
+        }
+        if (column.type().isNested()
+                && PYTHON_VALUE.matcher(Ascii.truncate(value, 10_000, "")).find()) {
+            advice = "; write Python's lists and dictionaries as JSON, or quote a string such as 'None'";
         }
         return new RefusedValueException(
                 "Cannot import '%s': %scolumn '%s' has the type %s, which cannot hold '%s' exactly%s"

@@ -86,7 +86,7 @@ final class CsvExporter {
 
     private static String formatField(
             String value, Column column, boolean quotesHeader, boolean padsNumbers, boolean keepsExactText) {
-        String text = new ValueSql(value, column.type()).formatText();
+        String text = NestedText.formatForImport(new ValueSql(value, column.type()));
         if (PLAIN_TYPE.matcher(column.type().name()).matches()) {
             return padsNumbers ? "regexp_replace(" + text + ", '^(-?\\d+[.]\\d{3})$', '\\10')" : text;
         }

@@ -37,7 +37,7 @@ public record ValueSql(String sql, ColumnType type) {
         return type.getKind() == Kind.INTEGER && type.getArrowType() instanceof ArrowType.Decimal;
     }
 
-    /** Returns the text that an import converts back to the value. SQL text would omit the tag of a union. */
+    /** Returns SQL text, or JSON if that would omit the tag of a union. */
     public String formatText() {
         return type.containsType(part -> part.getKind() == Kind.UNION) ? formatJson() : sql + "::VARCHAR";
     }
@@ -55,8 +55,8 @@ public record ValueSql(String sql, ColumnType type) {
                         .formatted(mapElements(ValueSql::formatJsonOrNull)));
             case MAP ->
                 formatUnlessNull("concat('{', array_to_string(%s, ','), '}')"
-                        .formatted(mapElements(
-                                entry -> formatJsonEntry(entry.getField(0).formatText(), entry.getField(1)))));
+                        .formatted(mapElements(entry ->
+                                formatJsonEntry(NestedText.formatForImport(entry.getField(0)), entry.getField(1)))));
             case STRUCT ->
                 formatUnlessNull("concat('{', %s, '}')".formatted(joinFields(0, ", ',', ", this::formatJsonField)));
             case UNION ->
