@@ -159,10 +159,11 @@ final class PartitionLayout {
     }
 
     private static boolean hasNonceOf(Marker first, int index, Marker marker) {
-        return index > 0 && !first.isComplete() && marker.getGeneration() == first.getGeneration()
-                ? marker.getNonce(0).startsWith(first.getNonce(0))
-                        && marker.getNonce(1).equals(first.getNonce(index))
-                : marker.getNonce(0).equals(first.getNonce(index));
+        if (index > 0 && !first.isComplete() && marker.getGeneration() == first.getGeneration()) {
+            return marker.getNonce(0).startsWith(first.getNonce(0))
+                    && marker.getNonce(1).equals(first.getNonce(index));
+        }
+        return marker.getNonce(0).equals(first.getNonce(index));
     }
 
     private static String generateNonce() {

@@ -21,6 +21,7 @@ public final class MutationDetector {
             ZoneFailureTest.class,
             IdentityScenarioTest.class,
             ZoneOwnershipTest.class,
+            ReplacedClusterTest.class,
             JobOutcomeTest.class,
             FinalOutcomeTest.class,
             DelayedRemovalTest.class,
