@@ -69,6 +69,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final int stepBytes;
     private long savedClockMillis;
     private long savedStoppedMillis;
+    private long undecidedRenewalMillis;
 
     /** Set from the release or the end on, when no further decision or read may start (S3, S6). */
     private @Nullable LeadershipLostException stopCause;
@@ -91,6 +92,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.listener = listener;
         this.savedClockMillis = saved.time().timeMillis();
         this.savedStoppedMillis = saved.time().stoppedMillis();
+        this.undecidedRenewalMillis = saved.undecidedRenewalMillis();
         this.stepBytes = options.index().getStepBytes();
         this.writer = new LogWriter(start.stream(), log.shard(), id.number(), start.position(), eventLoop, this);
         // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
@@ -227,6 +229,20 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     /** Declares that the last decision may have made a version. */
     void recordCommit() {
         durability.recordCommit(writer.getAppendedPosition());
+    }
+
+    /** Tells successors that a renewal which arrived at the shard time {@code arrivalMillis} has not been decided. */
+    void saveUndecidedRenewal(long arrivalMillis) {
+        if (isActive() && arrivalMillis > undecidedRenewalMillis) {
+            undecidedRenewalMillis = clock.getTimeMillis();
+            WriteBatch batch = new WriteBatch();
+            ShardCounter.UNDECIDED_RENEWAL_TIME.set(batch, undecidedRenewalMillis);
+            applyBatch(batch, undecidedRenewalMillis, StreamChannel.InlineBlocks.NONE);
+        }
+    }
+
+    long getUndecidedRenewalMillis() {
+        return undecidedRenewalMillis;
     }
 
     /** Returns how far a successor would set the clock back. */

@@ -37,6 +37,7 @@ final class Leader {
     private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final long STALLED_CHECKPOINT_MILLIS = 10_000;
+    private static final long STALLED_RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Epoch epoch;
     private final Maintenance maintenance;
@@ -47,7 +48,7 @@ final class Leader {
     private final OpenTransactionLimit transactionLimit = new OpenTransactionLimit();
     private final LinkBudget linkBudget;
     private final ReadCounter readCounter;
-    private final RenewalAttempts renewalAttempts = new RenewalAttempts();
+    private final RenewalAttempts renewalAttempts;
     private final MemoryPool memoryPool;
     private final EventLoop eventLoop;
     private final int inlineCommitBytes;
@@ -62,6 +63,7 @@ final class Leader {
         this.readCounter = new ReadCounter(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
         this.commitStepper = new CommitStepper(eventLoop);
+        this.renewalAttempts = new RenewalAttempts(epoch.getUndecidedRenewalMillis());
         this.maintenance = new Maintenance(epoch, root, context, uploadGenerations, renewalAttempts);
         this.memoryPool = context.memoryPool();
         this.inlineCommitBytes = options.inlineCommitBytes();
@@ -133,8 +135,13 @@ final class Leader {
     private void deferExpiries(LeaderWork work) {
         Request request = work.request;
         if (request.hasRenewTransaction()) {
-            Runnable removeAttempt =
-                    renewalAttempts.recordAttempt(request, epoch.getClock().getTimeMillis());
+            long arrivalMillis = epoch.getClock().getTimeMillis();
+            Runnable removeAttempt = renewalAttempts.recordAttempt(request, arrivalMillis);
+            eventLoop.schedule(STALLED_RENEWAL_NANOS, () -> {
+                if (!work.isDecided) {
+                    epoch.saveUndecidedRenewal(arrivalMillis);
+                }
+            });
             work.reply.thenAccept(response -> {
                 if (!response.hasFailure() || response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
                     removeAttempt.run();
@@ -276,6 +283,7 @@ final class Leader {
         if (response.hasReceipt() && !response.getReplayed()) {
             epoch.recordCommit();
         }
+        work.isDecided = true;
         work.timer.recordDecision(epoch.getEnvironment().nanoTime());
         readCounter.recordResponse(request, response);
         commitStepper.releaseDatabase(work);

@@ -24,6 +24,8 @@ final class LeaderWork extends RequestWork {
 
     final @Nullable RemovalPreloader preloader;
 
+    boolean isDecided;
+
     /** Where a listing continues in its next turn. */
     byte @Nullable [] resumeKey;
 

@@ -16,6 +16,13 @@ public final class RenewalAttempts {
     /** Shard times by the hash of a transaction and its owner, oldest first. A collision only defers an expiry. */
     private final Map<Long, Long> attemptMillis = new LinkedHashMap<>();
 
+    private final long inheritedMillis;
+
+    /** Every transaction counts as renewed at {@code inheritedMillis}, when an earlier leader could not decide a renewal. */
+    public RenewalAttempts(long inheritedMillis) {
+        this.inheritedMillis = inheritedMillis;
+    }
+
     /** Records the arrival of {@code renewal}, and returns the action that forgets it once it is decided. */
     public Runnable recordAttempt(Request renewal, long shardTimeMillis) {
         TransactionHandle handle = renewal.getRenewTransaction().getTransaction();
@@ -30,10 +37,9 @@ public final class RenewalAttempts {
 
     /** Returns the deadline that {@code transaction} would have if its owner's last renewal had been decided. */
     long computeDeadlineMillis(TransactionState transaction) {
-        Long timeMillis = attemptMillis.get(hashOwner(transaction.key, transaction.descriptor.getOwner()));
-        return Math.max(
-                transaction.entry.getDeadlineMs(),
-                timeMillis == null ? 0 : timeMillis + transaction.descriptor.getLeaseMs());
+        long timeMillis = attemptMillis.getOrDefault(
+                hashOwner(transaction.key, transaction.descriptor.getOwner()), inheritedMillis);
+        return Math.max(transaction.entry.getDeadlineMs(), timeMillis + transaction.descriptor.getLeaseMs());
     }
 
     private static long hashOwner(TransactionKey key, String owner) {

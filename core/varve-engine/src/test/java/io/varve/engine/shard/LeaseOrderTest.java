@@ -68,8 +68,9 @@ class LeaseOrderTest {
         assertThat(results).containsOnly(true, false);
     }
 
-    @Test
-    void renewalsThatFailAtAnIndexReadKeepTheLease() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renewalsThatFailAtAnIndexReadKeepTheLease(boolean changesLeader) {
         beginTransaction();
         Request.Builder renewal = transaction.newRenewal();
         for (int second = 0; second < 40; second++) {
@@ -94,6 +95,10 @@ class LeaseOrderTest {
         for (int attempt = 0; attempt < 10; attempt++) {
             leader.shard.executeAsLeader(renewal.setTimeoutMs(1000).build());
             fixture.environment.runFor(Duration.ofSeconds(3));
+        }
+        if (changesLeader) {
+            fixture.environment.await(leader.shard.stepDown());
+            fixture.startLeader();
         }
         leader.connection.releaseRequests();
 
