@@ -22,7 +22,10 @@ import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.Streams;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
+import io.varve.storage.StorageException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -38,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardScanner {
     private static final int MAX_PAGE_ENTRIES = 16_384;
     private static final long MAX_PAGE_BYTES = 16 << 20;
+
+    /** A check pins nothing, so nodes that delete their log or index files faster than it reads them make it repeat forever. */
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(30);
 
     /** Above every key: no name contains the byte 0xFF, and no number starts with it. */
     private static final byte[] END_KEY = Keys.getNamesEnd();
@@ -64,7 +70,7 @@ final class ShardScanner {
 
     /** Opens the first snapshot. */
     CompletableFuture<Void> startScans() {
-        return openSnapshot()
+        return limitDuration(openSnapshot())
                 // The scans report an error of this read.
                 .thenCompose(ignored ->
                         readSnapshot(ShardCounter.UPLOAD_GENERATION::get).exceptionally(error -> Long.MAX_VALUE))
@@ -125,19 +131,39 @@ final class ShardScanner {
 
     /** Reads the snapshot, or a later one if its index files have been reclaimed. */
     <T> CompletableFuture<T> readSnapshot(Function<IndexView, T> reader) {
+        return limitDuration(readWithRetries(reader));
+    }
+
+    private <T> CompletableFuture<T> readWithRetries(Function<IndexView, T> reader) {
         return requireNonNull(snapshot)
                 .read(reader)
                 .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException missing
                         ? openSnapshot()
                                 .thenCompose(ignored -> snapshotFiles.contains(getName(missing.getKey()))
                                         ? CompletableFuture.failedFuture(error)
-                                        : readSnapshot(reader))
+                                        : readWithRetries(reader))
                         : CompletableFuture.failedFuture(error));
     }
 
     /** Reads a state that includes everything that is durable now, and thus the cause of every deletion so far (R14). */
     <T> CompletableFuture<T> readLatest(Function<IndexView, T> reader) {
-        return replica.readLatest(reader);
+        return limitDuration(replica.readLatest(reader));
+    }
+
+    private <T> CompletableFuture<T> limitDuration(CompletableFuture<T> read) {
+        if (read.isDone()) {
+            return read;
+        }
+        CompletableFuture<T> result = read.copy();
+        Cancellable timer = store.getEventLoop()
+                .schedule(
+                        READ_TIMEOUT.toNanos(),
+                        () -> result.completeExceptionally(new StorageException(
+                                "A read of shard " + shard + " did not end in " + READ_TIMEOUT.toMinutes()
+                                        + " minutes. Its leader may delete objects faster than fsck reads them;"
+                                        + " run fsck closer to the store, or raise the nodes' --checkpoint-interval and --sweep-interval",
+                                null)));
+        return result.whenComplete((value, error) -> timer.cancel());
     }
 
     /** Returns the blocks of the snapshot that may be only in their segments. */
