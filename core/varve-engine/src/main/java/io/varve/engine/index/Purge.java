@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * Removes the bytes of replaced and deleted values in some key ranges from the index files. It reads those ranges, and
- * rewrites only the sections that hold such a value. Then it rewrites the sections whose files can hold bytes that are no
+ * rewrites only the sections that hold such a value or a tombstone. Then it rewrites the sections whose files can hold bytes that are no
  * longer part of the index. A merge copies only live ranges, so it cannot undo a step.
  */
 final class Purge {
@@ -113,33 +113,34 @@ final class Purge {
                                         .map(input -> input.readEntries(index.loader, startKey, endKey))
                                         .toList())
                                 .thenApplyAsync(
-                                        Purge::findShadowedKeys,
+                                        Purge::findDeadKeys,
                                         index.store.getEnvironment().getBackgroundExecutor()))
-                .thenCompose(shadowedKeys -> Futures.runConcurrently(
-                        IntStream.range(0, inputs.size())
-                                .filter(position -> !shadowedKeys.get(position).isEmpty())
+                .thenCompose(deadKeys -> Futures.runConcurrently(
+                        // Oldest first, so that a tombstone outlives the values that it deletes.
+                        IntStream.iterate(inputs.size() - 1, position -> position >= 0, position -> position - 1)
+                                .filter(position -> !deadKeys.get(position).isEmpty())
                                 .boxed()
                                 .toList(),
                         1,
-                        position -> rewriteSections(List.of(inputs.get(position)), shadowedKeys.get(position)),
+                        position -> rewriteSections(List.of(inputs.get(position)), deadKeys.get(position)),
                         index.store.getEventLoop()));
     }
 
-    /** Returns for each cursor the keys of its values for which an earlier cursor has an entry. */
-    private static List<Set<ByteBuffer>> findShadowedKeys(List<EntryCursor> cursors) {
+    /** Returns for each cursor the keys of its tombstones, and of its values for which an earlier cursor has an entry. */
+    private static List<Set<ByteBuffer>> findDeadKeys(List<EntryCursor> cursors) {
         Set<ByteBuffer> newerKeys = new HashSet<>();
-        List<Set<ByteBuffer>> shadowedKeys = new ArrayList<>();
+        List<Set<ByteBuffer>> deadKeys = new ArrayList<>();
         for (EntryCursor cursor : cursors) {
             Set<ByteBuffer> keys = new HashSet<>();
             while (cursor.next()) {
                 ByteBuffer key = ByteBuffer.wrap(cursor.copyKey());
-                if (!newerKeys.add(key) && !cursor.isTombstone()) {
+                if (!newerKeys.add(key) || cursor.isTombstone()) {
                     keys.add(key);
                 }
             }
-            shadowedKeys.add(keys);
+            deadKeys.add(keys);
         }
-        return shadowedKeys;
+        return deadKeys;
     }
 
     /** Returns whether sections remain. */

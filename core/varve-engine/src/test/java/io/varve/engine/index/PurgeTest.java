@@ -67,6 +67,29 @@ class PurgeTest {
         assertThat(List.of(countPurgeWrites(10_000), countPurgeWrites(100_000))).containsOnly(2L);
     }
 
+    /** The range is too small a part of its family to start a merge. */
+    @Test
+    void leavesNoTombstonesOfDeletedRange() {
+        IndexFixture fixture = new IndexFixture(1, new IndexOptions(4096, 65_536, 4), 0);
+        for (int key = 0; key < 10_000; key++) {
+            fixture.put(Family.BLOCKS, IndexFixture.encodeLong(key), new byte[VALUE_BYTES]);
+        }
+        fixture.flushAndMerge();
+        WriteBatch deletions = new WriteBatch();
+        for (int key = 4000; key < 5000; key++) {
+            deletions.delete(Family.BLOCKS, IndexFixture.encodeLong(key));
+        }
+        fixture.index.applyBatch(deletions);
+        fixture.flushAndMerge();
+        fixture.environment.await(fixture.writer.purgeRanges(List.of(Family.BLOCKS), List.of(newRange(4000, 5000))));
+
+        assertThat(fixture.index.runs.streamSections(Family.BLOCKS))
+                .noneMatch(section -> section.layout.getHasTombstones());
+        int entryCount = fixture.read(view -> IndexFixture.countEntries(
+                view.scan(Family.BLOCKS, IndexFixture.encodeLong(0), IndexFixture.encodeLong(10_000))));
+        assertThat(entryCount).isEqualTo(9000);
+    }
+
     private static long countPurgeWrites(int entryCount) {
         IndexFixture fixture = new IndexFixture(1, new IndexOptions(4096, 65_536, 4), 0);
         for (int key = 0; key < entryCount; key++) {

@@ -13,13 +13,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleaseTest {
-    private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
-    private final TestNode leader = fixture.startLeaderWithDatabase();
+    private ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
+    private TestNode leader = fixture.startLeaderWithDatabase();
 
-    @Test
-    void restoresAndDropsLargeDatabaseInSmallSegments() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void restoresAndDropsLargeDatabaseInSmallSegments(long seed) {
+        fixture = new ShardFixture(seed, EngineOptions.DEFAULT);
+        leader = fixture.startLeaderWithDatabase();
         for (int index = 0; index < 10; index++) {
             leader.execute(leader.uploadBlocks(fixture.newCommit(
                     IntStream.range(0, 5000).mapToObj(Integer::toString).toArray(String[]::new))));
@@ -47,8 +52,7 @@ class ReleaseTest {
                         .mapToLong(section -> section.getLayout().getPagesSize())
                         .sum())
                 .isLessThan(indexBytes / 50);
-        // A small section that was merged stays on the store while it shares its file with a live section.
-        assertThat(listSizes("", List.of()).sum()).isLessThan(indexBytes / 7);
+        assertThat(listSizes("", List.of()).sum()).isLessThan(indexBytes / 50);
     }
 
     @Test
