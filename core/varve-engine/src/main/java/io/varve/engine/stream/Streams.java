@@ -70,6 +70,10 @@ public final class Streams {
         this.hasLegacyPeer = hasLegacyPeer;
     }
 
+    public boolean hasLogStores() {
+        return !options.logStores().isEmpty();
+    }
+
     /** Tells {@link #shutDown} that a root will keep naming this process's stream. */
     public void requestEndAtShutdown() {
         endsStreamAtShutdown = true;

@@ -47,6 +47,7 @@ final class HandoverSender {
 
     private final Map<String, Batch> batchesByTarget = new TreeMap<>();
     private final Map<String, Backoff> backoffsByTarget = new TreeMap<>();
+    private boolean isDraining;
 
     HandoverSender(ControlLoop loop, ClusterView view, Membership membership) {
         this.loop = loop;
@@ -71,6 +72,7 @@ final class HandoverSender {
 
     /** Offers each of {@code ledShards} to its first candidate that has not declined recently. */
     void drainShards(List<ShardController> ledShards) {
+        isDraining = true;
         List.copyOf(batchesByTarget.values()).stream()
                 .filter(batch -> !batch.isPrepared && (batch.reason != Reason.SHUTDOWN || !isAvailable(batch.target)))
                 .forEach(this::finishBatch);
@@ -194,6 +196,9 @@ final class HandoverSender {
     private void finishBatch(Batch batch) {
         batchesByTarget.remove(batch.target.getId());
         batch.controllers.forEach(ShardController::finishHandover);
+        if (isDraining) {
+            batch.controllers.forEach(ShardController::retakeZonalShard);
+        }
         batch.end.complete(null);
     }
 }

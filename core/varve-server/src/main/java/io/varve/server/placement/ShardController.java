@@ -357,6 +357,14 @@ final class ShardController {
         setState(state == LeaderState.HANDING_OVER ? LeaderState.NOT_LEADING : state);
     }
 
+    /** Takes back a shard that its handover target has not taken. If all nodes are stopping, only a leader can move its log out of the zones. */
+    void retakeZonalShard() {
+        long epoch = leader.getEpoch();
+        if (streams.hasLogStores() && epoch == releasedEpoch) {
+            takeOver(epoch, () -> shard.takeOver(epoch));
+        }
+    }
+
     private void mergeLeadership(Leadership leadership) {
         view.mergeLeader(ShardLeader.newBuilder()
                 .setShard(index)

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -174,7 +175,7 @@ final class LostSegmentTest extends StreamTestBase {
 
     @ParameterizedTest
     @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 2"})
-    void readerOfLongStreamFindsLaterLoss(boolean isRecordHeld, int lostCount, int delaySeconds) {
+    void readerOfLongStreamFindsLaterLoss(boolean isRecordHeld, int lostSlotCount, int delaySeconds) {
         first.holdCheckpoints();
         commitBlocks(LONG_LOG_COMMIT_COUNT);
         runSeconds(1);
@@ -183,9 +184,14 @@ final class LostSegmentTest extends StreamTestBase {
         if (isRecordHeld) {
             first.connection.holdRequests(CHECKPOINT_AND_RECORD_WRITES);
         }
-        commitBlocks(lostCount);
-        loseObjects(listUnreplicatedKeys());
-        commitBlocks(1);
+        commitBlocks(lostSlotCount + 1);
+        ToLongFunction<String> parseSlot =
+                key -> StreamLayout.parseSlotKey(key).orElseThrow().slot();
+        long gapSlot =
+                listUnreplicatedKeys().stream().mapToLong(parseSlot).min().orElseThrow();
+        loseObjects(listUnreplicatedKeys().stream()
+                .filter(key -> parseSlot.applyAsLong(key) < gapSlot + lostSlotCount)
+                .toList());
         runSeconds(delaySeconds);
 
         assertReadIsRefused();
