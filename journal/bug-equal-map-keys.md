@@ -12,3 +12,6 @@ can therefore still store such a map.
 **Test.** `test_refuses_map_keys_that_sql_finds_equal` and `ExactImportTest.refusesMapKeysThatSqlFindsEqual`.
 
 **Cost.** One more pass over maps with such key types. Speed was not measured.
+
+**Review.** A second independent test of the clients stored the keys `12:00:00+00` and `12:00:00+00:00`, which also failed queries. Keys that are stored as text
+are now compared in one spelling, as those of an upsert are. `refusesMapKeysThatSqlFindsEqual` has that case.

@@ -11,3 +11,7 @@ types in that version with the current ones, and raises `AlreadyCommittedError` 
 **Test.** `test_key_does_not_replay_other_decimal_with_equal_bytes`.
 
 **Cost.** One read for such a replay. If the version has expired, a repeat with decimal columns must pass the same Arrow types as its first run.
+
+**Review.** A second independent test of the clients showed the false replay when both appends follow the widening, because a node stores rows of the earlier
+type in that type. A replay with another fingerprint now needs one scale among all stored types of each column, as `test_key_does_not_replay_decimal_of_other_stored_type`
+shows. After a change of scale, a repeat must therefore pass the same Arrow types as its first run.

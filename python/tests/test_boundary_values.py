@@ -136,6 +136,12 @@ def test_dictionary_of_series_keeps_its_index(database: varve.Database) -> None:
     assert database.sql("FROM events").to_arrow().to_pydict() == {"city": ["Lima", "Oslo"], "total": [1, 2]}
 
 
+def test_keeps_index_that_only_a_later_series_names(database: varve.Database) -> None:
+    quotas = pd.Series({1001: 5})
+    database.get_table("events").append({"quota": quotas, "total": quotas.rename_axis("id")})
+    assert database.sql("FROM events").to_arrow().to_pylist() == [{"id": 1001, "quota": 5, "total": 5}]
+
+
 def test_refuses_time_that_sql_reads_as_infinity(database: varve.Database) -> None:
     for value in (pd.Timestamp.min, pd.Timestamp.max):
         with pytest.raises(varve.InvalidRequestError, match="column 'x' has the first or the last time"):

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from decimal import Decimal
 
+import pyarrow as pa
 import pytest
 from local_cluster import LocalCluster
 
@@ -27,6 +28,16 @@ def test_key_does_not_replay_other_decimal_with_equal_bytes(cluster: LocalCluste
             table.append({"price": [Decimal("0.15")]}, idempotency_key="job")
         assert table.append({"price": [Decimal("1.5")]}, idempotency_key="job").replayed
         cluster.run_command("expire", database.name, "--keep-versions=1", "--yes")
+
+
+def test_key_does_not_replay_decimal_of_other_stored_type(cluster: LocalCluster, database: varve.Database) -> None:
+    table = database.get_table("events")
+    cluster.run_command("table", "create", database.name, "events", "price=DECIMAL(10,2)")
+    cluster.run_command("table", "widen-column", database.name, "events", "price=DECIMAL(12,3)")
+    frame = {"price": pa.array([Decimal(1)], pa.decimal128(10, 2))}
+    assert [table.append(frame, idempotency_key="job").replayed for _ in range(2)] == [False, True]
+    with pytest.raises(varve.AlreadyCommittedError):
+        table.append({"price": pa.array([Decimal("0.1")], pa.decimal128(12, 3))}, idempotency_key="job")
 
 
 def change_columns(cluster: LocalCluster, database: varve.Database, changes: list[str]) -> None:

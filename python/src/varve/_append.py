@@ -18,7 +18,7 @@ from varve._arrow import (
     find_reused_name,
     list_new_names,
     read_column_widths,
-    read_decimal_types,
+    read_decimal_scales,
     rename_columns,
     serialize_chunks,
     split_chunk,
@@ -149,13 +149,16 @@ class Append:
         if not fingerprint or not receipt.job.result or receipt.job.result == fingerprint:
             return True
         commit = self._request.commit if self._request.HasField("commit") else self._request.commit_rows.commit
-        types = read_decimal_types(commit.changes[0].expected_metadata, self._columns)
+        scales = read_decimal_scales(commit.changes[0].expected_metadata)
+        names = scales.keys() & map(str.lower, self._columns)
+        if not names:
+            return True
         try:
-            return not types or types == read_decimal_types(
-                (await self._read_table(receipt.version)).metadata, self._columns
-            )
+            committed_scales = read_decimal_scales((await self._read_table(receipt.version)).metadata)
         except VersionExpiredError:
             return False
+        # Either run may have used any of a column's stored types.
+        return all(len(scales[name]) == 1 and scales[name] == committed_scales.get(name) for name in names)
 
     async def _get_known_metadata(self) -> bytes:
         """Returns the cached metadata, unless its schema lacks one of the columns."""

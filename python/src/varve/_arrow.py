@@ -1,6 +1,7 @@
 """The Arrow IPC streams that nodes exchange."""
 
 import functools
+import re
 from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
@@ -15,6 +16,7 @@ _MAX_CHUNK_BYTES = 3_400_000
 _MAX_CHUNK_ROW_COUNT = 1 << 20
 # A node converts a chunk within 64 MiB, and its vectors grow by doubling.
 _MAX_CONVERTED_BYTES = 12 << 20
+_DECIMAL_SCALE = re.compile(rb"DECIMAL\(\d+,(\d+)\)")
 
 
 class SchemaInfo(NamedTuple):
@@ -61,10 +63,14 @@ def read_column_widths(metadata: bytes) -> dict[str, int]:
     return {field.name.lower(): estimate_null_bytes(field.type) for field in _read_fields(metadata)}
 
 
-def read_decimal_types(metadata: bytes, columns: tuple[str, ...]) -> list[pa.DataType]:
-    """Returns the types of those `columns` that hold decimals, at any depth."""
-    types = {field.name.lower(): field.type for field in _read_fields(metadata) if "decimal" in str(field.type)}
-    return [types[name.lower()] for name in columns if name.lower() in types]
+def read_decimal_scales(metadata: bytes) -> dict[str, set[tuple[bytes, ...]]]:
+    """Returns, by the lower-case name of each column with decimals, the scales within each of its stored types."""
+    scales: dict[str, set[tuple[bytes, ...]]] = {}
+    for field in _read_fields(metadata):
+        for key, type_name in (field.metadata or {}).items():
+            if key.startswith((b"varve.type", b"varve.stored_type.")) and (found := _DECIMAL_SCALE.findall(type_name)):
+                scales.setdefault(field.name.lower(), set()).add(tuple(found))
+    return scales
 
 
 def list_new_names(columns: tuple[str, ...], old_metadata: bytes, new_metadata: bytes) -> tuple[str, ...]:

@@ -77,7 +77,8 @@ def _list_series_index_columns(frame: Mapping[Any, Any], arrays: dict[str, Any])
     series = {name: values for name, values in frame.items() if _is_instance(values, "pandas", "Series")}
     if not series:
         return []
-    index = next(iter(series.values())).index
+    # Equal indexes may have different names.
+    index = min((values.index for values in series.values()), key=lambda index: list(index.names).count(None))
     for name, values in series.items():
         if not values.index.equals(index):
             raise ValueError(f"Column '{name}' has another index than the first series; pass a pandas.DataFrame")

@@ -17,13 +17,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
-import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that an array is well-formed and holds only values of its type. Native code reads it afterwards. */
@@ -38,6 +36,10 @@ final class ArrayValidator {
 
     /** The objects that hold one value of a map's key in a hash set. */
     private static final int KEY_OVERHEAD_BYTES = 160;
+
+    /** SQL finds values of these kinds equal although their bytes differ. */
+    private static final Set<Kind> AMBIGUOUS_KEY_KINDS =
+            Set.of(Kind.FLOATING_POINT, Kind.INTERVAL, Kind.FORMATTED_TEXT);
 
     private ArrayValidator() {}
 
@@ -180,7 +182,7 @@ final class ArrayValidator {
             }
             case TIMESTAMP -> createTimestampPredicate(values, ArrowTypes.getUnitNanos(type.getArrowType()));
             case INTERVAL -> index -> values.getLong(16 * index + 8) % 1000 == 0;
-            case MAP -> index -> hasDistinctKeys(array, index, ArrayValidator::readBytes);
+            case MAP -> index -> hasDistinctKeys(array, type, index, /* comparesAsSql= */ false);
             case UNION -> index -> hasOnlyTaggedMember(array.children(), index);
             default -> null;
         };
@@ -227,43 +229,48 @@ final class ArrayValidator {
      * Throws {@link TableException} for a map within {@code rows} whose keys differ only in their bytes. Only new rows get
      * this check, so that stored ones can still be read and rewritten.
      */
-    static void checkNewMapKeys(VectorSchemaRoot rows) {
-        rows.getFieldVectors().forEach(vector -> checkNewMapKeys(vector, vector.getName()));
-    }
-
-    static void checkNewMapKeys(FieldVector vector, String columnName) {
-        if (hasAmbiguousKeyType(vector.getField(), false)
-                && hasEqualMapKeys(ArrowArray.ofVector(vector), 0, vector.getValueCount())) {
-            throw new TableException(
-                    "Column '%s' has a map with keys that SQL finds equal, such as 0.0 and -0.0, or with a null key"
-                            .formatted(columnName));
+    static void checkNewMapKeys(VectorSchemaRoot rows, TableSchema schema) {
+        for (int index = 0; index < schema.columns().size(); index++) {
+            checkNewMapKeys(rows.getVector(index), schema.columns().get(index));
         }
     }
 
-    private static boolean hasAmbiguousKeyType(Field field, boolean isInKey) {
-        ArrowType type = field.getType();
-        return (isInKey && (type instanceof ArrowType.FloatingPoint || type instanceof ArrowType.Interval))
-                || (type instanceof ArrowType.Map
-                        && !isInKey
-                        && hasAmbiguousKeyType(
-                                field.getChildren().get(0).getChildren().get(0), true))
-                || field.getChildren().stream().anyMatch(child -> hasAmbiguousKeyType(child, isInKey));
+    static void checkNewMapKeys(FieldVector vector, Column column) {
+        if (column.type().containsType(ArrayValidator::hasAmbiguousKeyType)
+                && hasEqualMapKeys(ArrowArray.ofVector(vector), column.type(), 0, vector.getValueCount())) {
+            throw new TableException(
+                    "Column '%s' has a map with keys that SQL finds equal, such as 0.0 and -0.0, or with a null key"
+                            .formatted(column.name()));
+        }
     }
 
-    private static boolean hasEqualMapKeys(ArrowArray array, int start, int end) {
+    private static boolean hasAmbiguousKeyType(ColumnType type) {
+        return type.getKind() == Kind.MAP
+                && type.getChildType(0)
+                        .getChildType(0)
+                        .containsType(part -> AMBIGUOUS_KEY_KINDS.contains(part.getKind()));
+    }
+
+    private static boolean hasEqualMapKeys(ArrowArray array, ColumnType type, int start, int end) {
         WorkMeter.recordWork(end - start);
         return !array.children().isEmpty()
                 && IntStream.range(start, end)
                         .filter(index -> !array.isNull(index))
-                        .anyMatch(index -> (array.getType() instanceof ArrowType.Map
-                                        && !hasDistinctKeys(array, index, ArrayValidator::readSqlValue))
-                                || array.children().stream()
+                        .anyMatch(index -> (type.getKind() == Kind.MAP
+                                        && !hasDistinctKeys(array, type, index, /* comparesAsSql= */ true))
+                                || IntStream.range(0, array.children().size())
                                         .anyMatch(child -> hasEqualMapKeys(
-                                                child, array.getOffset(index), array.getOffset(index + 1))));
+                                                array.children().get(child),
+                                                type.getChildType(child),
+                                                array.getOffset(index),
+                                                array.getOffset(index + 1))));
     }
 
-    /** Returns equal objects for the scalars that SQL finds equal: both zeros, all NaNs, and a month and 30 days. */
-    private static Object readSqlValue(ArrowArray array, int index) {
+    /** Returns equal objects for the scalars that SQL finds equal: both zeros, all NaNs, all spellings, and a month and 30 days. */
+    private static Object readSqlValue(ArrowArray array, ColumnType type, int index) {
+        if (type.getKind() == Kind.FORMATTED_TEXT) {
+            return TextFormats.applyToText(array.getValueBuffer(index), text -> TextFormats.normalizeText(text, type));
+        }
         ByteBuffer values = array.getValues();
         if (array.getType() instanceof ArrowType.FloatingPoint) {
             return ByteBuffer.wrap(
@@ -279,8 +286,7 @@ final class ArrayValidator {
         return ByteBuffer.wrap(array.getBytes(index));
     }
 
-    private static boolean hasDistinctKeys(
-            ArrowArray map, int index, BiFunction<ArrowArray, Integer, Object> scalarReader) {
+    private static boolean hasDistinctKeys(ArrowArray map, ColumnType type, int index, boolean comparesAsSql) {
         ArrowArray entries = map.children().get(0);
         ArrowArray keys = entries.children().get(0);
         WorkMeter.reserveTemporaryBytes(estimateKeyBytes(keys, map.getOffset(index), map.getOffset(index + 1)));
@@ -288,7 +294,7 @@ final class ArrayValidator {
         return IntStream.range(map.getOffset(index), map.getOffset(index + 1))
                 .allMatch(entry -> !entries.isNull(entry)
                         && !keys.isNull(entry)
-                        && distinctKeys.add(readKey(keys, entry, scalarReader)));
+                        && distinctKeys.add(readKey(keys, type.getChildType(0).getChildType(0), entry, comparesAsSql)));
     }
 
     private static long estimateKeyBytes(ArrowArray array, int start, int end) {
@@ -303,17 +309,19 @@ final class ArrayValidator {
         return byteCount;
     }
 
-    private static Object readKey(ArrowArray array, int index, BiFunction<ArrowArray, Integer, Object> scalarReader) {
+    private static Object readKey(ArrowArray array, ColumnType type, int index, boolean comparesAsSql) {
         WorkMeter.recordWork(0);
         if (array.isNull(index)) {
             return Kind.NULL;
         }
         if (array.children().isEmpty()) {
-            return scalarReader.apply(array, index);
+            return comparesAsSql ? readSqlValue(array, type, index) : readBytes(array, index);
         }
-        return array.children().stream()
+        return IntStream.range(0, array.children().size())
+                .boxed()
                 .flatMap(child -> IntStream.range(array.getOffset(index), array.getOffset(index + 1))
-                        .mapToObj(childIndex -> readKey(child, childIndex, scalarReader)))
+                        .mapToObj(childIndex -> readKey(
+                                array.children().get(child), type.getChildType(child), childIndex, comparesAsSql)))
                 .toList();
     }
 }

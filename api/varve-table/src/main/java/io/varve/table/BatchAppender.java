@@ -87,7 +87,7 @@ final class BatchAppender {
                 return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
             }
         }
-        ArrayValidator.checkNewMapKeys(rows);
+        ArrayValidator.checkNewMapKeys(rows, target.schema());
         Run run;
         try (BufferAllocator allocator = new RootAllocator()) {
             run = new Run(

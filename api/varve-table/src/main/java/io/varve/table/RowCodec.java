@@ -264,7 +264,7 @@ public final class RowCodec {
             Column column = new Column(array.field().getName(), type);
             ArrowRows.convertVector(source, ArrowRows.NO_DICTIONARIES, target, column);
             target.setValueCount(array.length());
-            ArrayValidator.checkNewMapKeys(target, column.name());
+            ArrayValidator.checkNewMapKeys(target, column);
         }
     }
 

@@ -78,7 +78,7 @@ public final class TableWriter {
     private void copyRows(VectorSchemaRoot rows, boolean isImmutable) {
         rowCount += transaction.runStep(() -> {
             writer.writeRows(rows, isImmutable);
-            ArrayValidator.checkNewMapKeys(rows);
+            ArrayValidator.checkNewMapKeys(rows, schema);
             return rows.getRowCount();
         });
     }

@@ -1,6 +1,7 @@
 package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
@@ -12,6 +13,10 @@ import io.varve.sql.internal.importer.Importer;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Table;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -372,7 +377,7 @@ class ExactImportTest extends TableCommandTestBase {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "['None', NULL, 'nan', 'NaT', '<NA>', 'None None', 'None,', $$None 'a'$$, $$b'a'$$, 'banana', 'null', '', ' a', 'a ', 'a:b']",
+                "['None', NULL, 'nan', 'NaT', '<NA>', 'None None', 'None,', $$None 'a'$$, $$b'a'$$, 'banana', 'null', '', ' a', 'a ', 'a:b', 'a\\b']",
                 "{'None': 'None', 'number': 'nan'::DOUBLE, 'json': ['null'::JSON]}",
                 "MAP {'None': ['nan']::VARCHAR[1], 'None,': NULL}",
                 "['None'::BLOB, 'a\\x27b,'::BLOB, '\\xFF'::BLOB]",
@@ -392,6 +397,7 @@ class ExactImportTest extends TableCommandTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         MAP(FLOAT, BIGINT)[]  | [{0.0=1, -0.0=2}]
+        MAP(TIMETZ[], BIGINT) | {[12:00:00+00]=1, [12:00:00.0+00:00]=2}
         MAP(INTERVAL, BIGINT) | {1 month=1, 30 days=2}
         """)
     void refusesMapKeysThatSqlFindsEqual(String type, String text) throws IOException {
@@ -414,6 +420,58 @@ class ExactImportTest extends TableCommandTestBase {
         """)
     void refusesUnquotedPythonValue(String type, String text) throws IOException {
         assertRefused(importText("t", "a.csv", "x\n\"" + text + "\"", "--type=x=" + type), "as JSON, or quote");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        {'a': 123456792::FLOAT}          | MAP(VARCHAR, DOUBLE)
+        {'a': 0.1::DOUBLE}               | MAP(VARCHAR, FLOAT)
+        {'a': [pow(2, 60)]}              | MAP(VARCHAR, BIGINT[])
+        MAP {'a': pow(2, 60)}            | STRUCT(a BIGINT)
+        pow(2, 60)                       | UNION(a BIGINT, b DOUBLE)
+        [1152921504606847000]            | UNION(a DOUBLE[], b DATE)
+        """)
+    void refusesNumberThatItsTextWouldChange(String value, String type) {
+        assertRefused(importValue(value, type), "column 'x'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        {'a': 0.1::DOUBLE, 'b': 0.5::FLOAT, 'c': 1} | MAP(VARCHAR, DOUBLE)      | x['a']
+        MAP {'a': 0.1::DOUBLE, 'b': 0.5}            | STRUCT(a DOUBLE, b FLOAT) | x.a
+        0.1::DOUBLE                                 | UNION(a BIGINT, b DOUBLE, c FLOAT) | x.b
+        {'a': 0.1::DOUBLE}                          | MAP(VARCHAR, DECIMAL(3,2)) | x['a']
+        """)
+    void keepsNumberInAnotherNestedType(String value, String type, String part) {
+        importValue(value, type).assertExitCode(0);
+        assertThat(queryRows("SELECT " + part + "::DOUBLE FROM t")).isEqualTo("[[0.1]]");
+    }
+
+    @Test
+    void refusesFileThatChangesWhileItIsDecoded() throws IOException {
+        Path file = writeFile("a.csv", "x\n1\n");
+        Charset encoding = new Charset("overwriting", null) {
+            @Override
+            public boolean contains(Charset other) {
+                return false;
+            }
+
+            @Override
+            public CharsetDecoder newDecoder() {
+                assertThatCode(() -> Files.writeString(file, "x\n1\n2")).doesNotThrowAnyException();
+                return StandardCharsets.ISO_8859_1.newDecoder();
+            }
+
+            @Override
+            public CharsetEncoder newEncoder() {
+                return StandardCharsets.ISO_8859_1.newEncoder();
+            }
+        };
+        try (SqlSession session = SqlSession.openAsync().join()) {
+            assertThatThrownBy(() ->
+                            new Importer(session, List.of(file.toString()), new ImportOptions().encoding(encoding)))
+                    .hasMessageContaining("the file changed during the import");
+        }
     }
 
     @Test

@@ -73,6 +73,8 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
                 "Cannot read '%s': no such readable file",
                 name);
         try {
+            Optional<FileState> originalState =
+                    isRegularFile(name) ? Optional.of(FileState.readState(Path.of(name))) : Optional.empty();
             Path path = prepareFile(session, name, format.isBinary() ? UTF_8 : options.getEncoding());
             int prefix = readPrefix(path);
             if (prefix == GZIPInputStream.GZIP_MAGIC) {
@@ -83,6 +85,10 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
                 path = prepareFile(session, path.toString(), UTF_16);
             }
             FileState state = FileState.readState(path);
+            if (originalState.isPresent()) {
+                // The path may be a decoded or decompressed copy.
+                originalState.get().checkUnchanged();
+            }
             String contentDigest = format + ":" + hashFile(path);
             SourceFile source = switch (format) {
                 case CSV -> new CsvFile(session, path, options);
@@ -189,10 +195,14 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
                 .get();
     }
 
+    private static boolean isRegularFile(String name) {
+        return !name.equals("-") && Files.isRegularFile(Path.of(name));
+    }
+
     /** Returns a regular, uncompressed file in UTF-8, because an import reads its input more than once. */
     private static Path prepareFile(SqlSession session, String name, Charset encoding) throws IOException {
         boolean isCompressed = name.endsWith(".gz");
-        if (!name.equals("-") && Files.isRegularFile(Path.of(name)) && !isCompressed && encoding.equals(UTF_8)) {
+        if (isRegularFile(name) && !isCompressed && encoding.equals(UTF_8)) {
             return Path.of(name).toRealPath();
         }
         Path copy = session.createTemporaryPath();

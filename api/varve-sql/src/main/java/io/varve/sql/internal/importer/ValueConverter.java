@@ -8,6 +8,7 @@ import io.varve.table.ColumnType;
 import io.varve.table.ColumnType.Kind;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
@@ -77,10 +78,12 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
         String isPresent = source.formatText() + (source.isEmptyNull() ? " <> ''" : " IS NOT NULL");
         if (target.isNested()) {
             boolean isJson = ColumnType.JSON.equals(type) || (source.requiredKinds() & ValueKind.JSON) != 0;
-            return type != null && type.isNested()
-                    ? formatNested(new ValueSql(source.value(), type), target)
-                    : "CASE WHEN %s THEN %s END"
-                            .formatted(isPresent, isJson ? markAsJson(source.formatText()) : source.formatText());
+            if (type != null && type.isNested()) {
+                return formatNested(new ValueSql(source.value(), type), target);
+            }
+            String text = "CASE WHEN %s THEN %s END"
+                    .formatted(isPresent, isJson ? markAsJson(source.formatText()) : source.formatText());
+            return type == null ? text : refuseChangedNumbers(new ValueSql(source.value(), type), target, text);
         }
         String converted = target.equals(ColumnType.NULL) ? "NULL" : formatScalar(source, target);
         return "coalesce(%s, CASE WHEN %s THEN %s END)"
@@ -133,7 +136,7 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
             // JSON text does not tell bytes from the text of their escapes.
             return target.containsType(ColumnType.BLOB::equals)
                     ? formatRefusal(value, target)
-                    : markAsJson(value.formatJson());
+                    : refuseChangedNumbers(value, target, markAsJson(value.formatJson()));
         }
         return value.formatStruct(target.getChildren(), index -> {
             int sourceIndex = names.indexOf(targetNames.get(index));
@@ -141,6 +144,32 @@ record ValueConverter(String failurePrefix, @Nullable String dateFormat) {
                     ? formatNull(target.getChildType(index))
                     : formatPart(value.getField(sourceIndex), target.getChildType(index));
         });
+    }
+
+    /** Returns the {@code text} of {@code value}, or fails if {@code target} would read another number from it. */
+    private String refuseChangedNumbers(ValueSql value, ColumnType target, String text) {
+        return new ScalarPairs(this::formatIsChangedByText)
+                .formatAnyPair(value, target)
+                .map(isChanged -> "CASE WHEN %s THEN %s ELSE %s END"
+                        .formatted(isChanged, formatFailure(value.formatText()), text))
+                .orElse(text);
+    }
+
+    private Optional<String> formatIsChangedByText(ValueSql value, ColumnType target) {
+        boolean isFromFloat = value.type().getKind() == Kind.FLOATING_POINT;
+        boolean isToFloat = target.getKind() == Kind.FLOATING_POINT;
+        if (!isNumber(value.type())
+                || !isNumber(target)
+                || !(isFromFloat || isToFloat)
+                || value.type().equals(target)) {
+            return Optional.empty();
+        }
+        SourceColumn source = SourceColumn.ofTyped("part", value);
+        String parsed = isFromFloat && isToFloat
+                ? "TRY_CAST(%s AS %s)".formatted(value.formatText(), target)
+                : new TextParser(source, null).formatConversion(target);
+        return Optional.of("(%1$s) IS NOT NULL AND (%1$s) IS DISTINCT FROM (%2$s)"
+                .formatted(parsed, formatScalar(source, target)));
     }
 
     private static String markAsJson(String text) {
