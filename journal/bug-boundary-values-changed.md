@@ -21,5 +21,5 @@ the test of pairs accepts either result.
 
 **Review.** An independent review found two gaps, which `ExactImportTest.refusesNestedTextThatWouldChange` now shows. `None` was refused only beside a
 quoted ASCII word; now any quotes that SQL text would not have count. The text of `pandas.Timestamp.max` still became an infinity; now no finite time is
-encoded as one. The rule for floats was [undone](bug-upsert-missed-keys-of-earlier-import.md). `[None]` and `['a,b', None]` stay open: they are also the
-SQL text of lists with the string `None`, which exports have written.
+encoded as one. The rule for floats was [undone](bug-upsert-missed-keys-of-earlier-import.md). [A lone `None`](bug-python-none-imported-as-text.md) and
+[a query's own cast](bug-double-cast-to-wrong-text.md) were fixed later.

@@ -15,4 +15,4 @@ arrays. The series of a dictionary must share one index, which follows the rules
 
 **Review.** An independent review found that a dictionary could not list the index of its series under a name in another case, or list an unnamed one, and
 that a list with the index's name and other values was accepted. The index is now compared with that column. `test_dictionary_may_list_index_of_its_series`
-shows it. A keyed append of 0.3.0, which dropped the index, raises `AlreadyCommittedError` when it is repeated. That stays, because a replay would claim that the index is stored.
+shows it. The repeat of a keyed append of 0.3.0 was [fixed later](bug-series-index-prevented-replay.md).

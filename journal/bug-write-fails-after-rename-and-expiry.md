@@ -9,8 +9,7 @@ compare it if the history has expired. A small Python append follows a rename of
 
 **Notes.** A small append that uses a remembered schema cannot tell whether the rename preceded its call, and following every rename would let
 writers keep using old names. An independent review showed that this is Python's usual case. If the table lacks one of its names, Python now reads the
-schema as of the call's start time. Still open: Java's small append fails without effect. After a swap of names, both readings are valid, and the append
-follows the names; deciding that by the clock was rejected, because a late clock would then misplace the values of an append that began after the swap.
+schema as of the call's start time. Java's small append and a swap of names were [fixed later](bug-append-followed-swapped-names.md).
 
 **Test.** `RunningWriteTest`, `test_schema_changes.py` and `test_running_append_follows_rename_after_expiry`.
 
