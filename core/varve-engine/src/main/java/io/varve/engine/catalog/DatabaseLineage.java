@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a database from its namesake in a copy of the store, which has the same cluster id and its own later versions. */
 public final class DatabaseLineage {
@@ -72,11 +73,24 @@ public final class DatabaseLineage {
                 : current.getVersion() > earlier.getVersion();
     }
 
+    /** Returns the shard time at which {@code name} was last created or restored, or 0 if that is unknown. */
+    public static long getCreationTimeMicros(IndexView view, String name) {
+        DatabaseEntry database = findLocalEntry(view, name);
+        return database == null ? 0 : database.getCreationTimeUs();
+    }
+
+    /** The entry of an unfinished import describes its source, so this returns the one that it replaced. */
+    private static @Nullable DatabaseEntry findLocalEntry(IndexView view, String name) {
+        DatabaseEntry stored = Databases.findEntry(view, name);
+        return stored != null && stored.hasPendingImport()
+                ? stored.getPendingImport().getDroppedEntry()
+                : stored;
+    }
+
     /** Returns the log position of the restore from a backup that lacks {@code version} of {@code name}, if there is one. */
     public static OptionalLong findLossPosition(IndexView view, String name, long version) {
-        DatabaseEntry database = Databases.findEntry(view, name);
+        DatabaseEntry database = findLocalEntry(view, name);
         return database != null
-                        && !database.getDropped()
                         && database.getLostVersionsList().stream()
                                 .anyMatch(range ->
                                         range.getFirstVersion() <= version && version <= range.getLastVersion())

@@ -49,6 +49,8 @@ public final class Databases {
                 .setUsage(UsageEntry.getDefaultInstance())
                 .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
         if (previous != null) {
+            // Keys belong to the name, and so does the loss of their commits.
+            database.addAllLostVersions(previous.getLostVersionsList()).setImportPosition(previous.getImportPosition());
             PreparedCommits.undoIfPresent(decision, request.getDatabase(), previous);
         }
         return Response.newBuilder()

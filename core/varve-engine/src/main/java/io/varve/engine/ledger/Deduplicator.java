@@ -56,7 +56,7 @@ public final class Deduplicator {
         }
         Response response = IdempotencyKeys.isSuperseded(keyEntry, request, getOwner(request))
                         || isFencedInAnotherLog(decision, keyEntry, request)
-                ? newSupersededResponse(request, keyEntry)
+                ? newSupersededResponse(decision, request, keyEntry)
                 : executeMutation(decision, request, mutation);
         if (Failures.hasCode(response, FailureCode.SUPERSEDED)
                 && request.getLogPosition() >= keyEntry.getFencePosition()
@@ -163,14 +163,13 @@ public final class Deduplicator {
 
     /**
      * A position from the source of a restored database says nothing about a fence here. One that this log has not reached is
-     * certainly the source's. Without a request id, which dates the run, any but the fence's own may be, for one ledger retention.
+     * certainly the source's. Without a request id, which dates the run, any may be, for one ledger retention.
      */
     private static boolean isFencedInAnotherLog(Decision decision, KeyEntry entry, Request request) {
         IndexView view = decision.getView();
         return entry.getFencePosition() > 0
                 && (request.getLogPosition() >= decision.getLogPosition()
                         || (request.getRequestId().isEmpty()
-                                && request.getLogPosition() > entry.getFencePosition()
                                 && RestoreTimes.getLatestHorizon(view, request.getDatabase())
                                         > ShardCounter.LEDGER_HORIZON.get(view)));
     }
@@ -179,11 +178,13 @@ public final class Deduplicator {
         return request.getCommit().getTransaction().getOwner();
     }
 
-    private static Response newSupersededResponse(Request request, KeyEntry entry) {
+    private static Response newSupersededResponse(Decision decision, Request request, KeyEntry entry) {
+        boolean needsId = request.getRequestId().isEmpty() && isFencedInAnotherLog(decision, entry, request);
         String message = "Idempotency key '" + request.getIdempotencyKey()
                 + "' was resolved, or another run of it was refused, after this run may have begun: the fence is at log position "
                 + entry.getFencePosition()
-                + ". This run has no effect. Run the job again, without a resolve, which would stop its other runs";
+                + ". This run has no effect. Run the job again, without a resolve, which would stop its other runs"
+                + (needsId ? ". After a restore from a backup, that run needs a new request_id" : "");
         return Failures.newResponse(
                 Failures.newFailure(FailureCode.SUPERSEDED, message).setLogPosition(entry.getFencePosition()));
     }

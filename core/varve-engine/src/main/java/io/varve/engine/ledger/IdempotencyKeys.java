@@ -42,6 +42,7 @@ final class IdempotencyKeys {
                 ? entry
                 : KeyEntry.newBuilder()
                         .setFencePosition(lossPosition.getAsLong())
+                        .setFenceTimeUs(DatabaseLineage.getCreationTimeMicros(view, database))
                         .build();
     }
 

@@ -65,7 +65,8 @@ public final class RequestLedger {
             throw new FailureException(
                     FailureCode.LEDGER_EXPIRED,
                     "Request " + id + " was issued at " + Instant.ofEpochMilli(id.getIssueTimeMillis())
-                            + ", before this cluster was created, so it may have run in another cluster");
+                            + ", before this cluster was created, so it may have run in another cluster."
+                            + " If the id is new, its host's clock is behind");
         }
         if (RestoreTimes.precedesRestore(view, database, id, clock)) {
             throw newRestoredException(database, id);
@@ -103,7 +104,11 @@ public final class RequestLedger {
                 && DatabaseLineage.findLossPosition(
                                 view, database, entry.getResponse().getReceipt().getVersion())
                         .isPresent()) {
-            throw newRestoredException(database, RequestId.parse(request.getRequestId()));
+            throw new FailureException(
+                    FailureCode.LEDGER_EXPIRED,
+                    "Request " + request.getRequestId() + " was committed after the backup from which database '"
+                            + database
+                            + "' was restored. To apply the job once, run it with its idempotency key and a new request id");
         }
     }
 

@@ -363,7 +363,9 @@ class DatabaseBackupTest extends BackupTestBase {
                 .getLogPosition();
 
         assertThat(leader.execute(run).getFailure().getCode()).isEqualTo(FailureCode.SUPERSEDED);
-        assertThat(leader.execute(run.setLogPosition(fencePosition)).hasReceipt())
+        assertThat(leader.execute(run.setLogPosition(fencePosition)
+                                .setRequestId(fixture.newRequest().getRequestId()))
+                        .hasReceipt())
                 .isTrue();
     }
 

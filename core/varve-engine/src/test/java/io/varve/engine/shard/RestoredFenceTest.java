@@ -12,12 +12,10 @@ import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
 import io.varve.testkit.Testbed;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R10: the logs of a restored cluster and of its source reach the same position independently. */
 class RestoredFenceTest {
     @Test
-    @ExpectedToFail(value = "A log position does not name its cluster", withExceptions = AssertionError.class)
     void fenceSupersedesEqualPositionOfSource() {
         ShardFixture original = new ShardFixture(1, ClusterBackupTest.OPTIONS);
         original.startLeaderWithDatabase();

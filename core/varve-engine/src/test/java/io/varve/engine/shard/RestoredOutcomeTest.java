@@ -4,10 +4,14 @@ import static io.varve.engine.shard.ShardFixture.DATABASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetOutcome;
+import io.varve.protocol.v1.OutcomeReport;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RunStart;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -42,8 +46,57 @@ class RestoredOutcomeTest extends BackupTestBase {
                         .getFailure()
                         .getCode())
                 .isEqualTo(FailureCode.SUPERSEDED);
-        assertThat(leader.execute(run.setLogPosition(fencePosition)).hasReceipt())
+        assertThat(leader.execute(run.setLogPosition(fencePosition))
+                        .getFailure()
+                        .getMessage())
+                .contains("request_id");
+        assertThat(leader.execute(run.setRequestId(fixture.newRequest().getRequestId()))
+                        .hasReceipt())
                 .isTrue();
+    }
+
+    @Test
+    void lostKeyStaysCancelledAfterDropAndCreation() {
+        loseCommit();
+        assertThat(lookUpKey().getState()).isEqualTo(OutcomeReport.State.CANCELLED);
+        dropDatabase(DATABASE);
+        assertThat(lookUpKey().getState()).isEqualTo(OutcomeReport.State.CANCELLED);
+        leader.execute(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        assertThat(lookUpKey().getState()).isEqualTo(OutcomeReport.State.CANCELLED);
+    }
+
+    @Test
+    void lostKeySupersedesRunThatBeganBeforeTheRestore() {
+        loseCommit();
+        Request.Builder run = fixture.newCommit("job")
+                .setIdempotencyKey("job")
+                .setLogPosition(lookUpKey().getLogPosition())
+                .setRunStart(RunStart.newBuilder().setShardTimeUs(0));
+
+        assertThat(leader.execute(run).getFailure().getCode()).isEqualTo(FailureCode.SUPERSEDED);
+    }
+
+    @Test
+    void savedIdOfLostJobGetsAdviceToUseANewOne() {
+        assertThat(leader.execute(loseCommit()).getFailure().getMessage()).contains("new request id");
+    }
+
+    /** Returns a keyed commit that a restore under the database's own name has removed. */
+    private Request.Builder loseCommit() {
+        createBackup(DATABASE);
+        Request.Builder commit = fixture.newCommit("job").setIdempotencyKey("job");
+        leader.execute(commit);
+        dropDatabase(DATABASE);
+        restoreDatabase(DATABASE, Integer.MAX_VALUE);
+        return commit;
+    }
+
+    private OutcomeReport lookUpKey() {
+        return leader.execute(fixture.newRequest()
+                        .clearRequestId()
+                        .setIdempotencyKey("job")
+                        .setGetOutcome(GetOutcome.getDefaultInstance()))
+                .getOutcome();
     }
 
     private void verifyUncertainResolve(Duration lead) {
