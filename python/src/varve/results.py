@@ -19,7 +19,7 @@ class CommitResult:
     replayed: bool
     """Whether an earlier attempt or run applied it."""
     undone: bool
-    """Whether a later restore, drop or truncation removed its changes."""
+    """Whether a later restore, drop or truncation removed its changes to a table. Others may keep their rows."""
     commit_time: datetime
     request_id: str
     block_ids: range

@@ -12,7 +12,8 @@ import java.time.Instant;
  * @param firstBlockId the id of the first added block. Ids are consecutive: tables in the order in which the commit
  *     first named them, and each table's blocks in the order of addition
  * @param undone whether a later version had removed the changes of a replayed commit: a restore of an earlier version,
- *     or the drop or truncation of a table that it changed. Running the job again then takes a new key or request id
+ *     or the drop or truncation of a table that it changed. Its other tables may still have their rows, so apply only what is
+ *     missing, under a new key or request id
  */
 public record CommitResult(
         long version,

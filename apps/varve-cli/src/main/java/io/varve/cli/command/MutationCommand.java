@@ -91,8 +91,9 @@ public abstract class MutationCommand extends Subcommand {
         if (commit.undone()) {
             result.add("undone", true);
             invocation.printMessage("varve: The job was committed as version " + commit.version()
-                    + ", but a later version undid it by a restore, a drop or a truncation."
-                    + " To apply it again, use a new idempotency key or request id.");
+                    + ", but a later version undid it, in at least one table, by a restore, a drop or a truncation."
+                    + " Its rows in other tables may remain, so check 'varve history'."
+                    + " Apply only what is missing, with a new idempotency key or request id.");
         }
     }
 

@@ -223,6 +223,9 @@ public final class Committer {
         if (delta.getCreated() || delta.getTruncated() || delta.getDropped()) {
             head.setFirstBlockId(nextBlockId);
         }
+        if (delta.getTruncated()) {
+            head.setTruncatedVersion(version);
+        }
         boolean keepsMetadata = !change.hasMetadata() && !delta.getCreated() && !delta.getDropped();
         if (!keepsMetadata) {
             head.setMetadataRequired(change.getMetadataRequired());

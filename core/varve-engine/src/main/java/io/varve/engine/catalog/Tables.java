@@ -86,6 +86,7 @@ public final class Tables {
                         .setChangedVersion(database.getRestoreVersion())
                         .setDefinitionVersion(definition.getVersion())
                         .setCreatedVersion(definition.getCreatedVersion())
+                        .setTruncatedVersion(definition.getTruncatedVersion())
                         .setFirstBlockId(definition.getFirstBlockId())
                         .setMetadataVersion(definition.getMetadataVersion())
                         .setMetadataHash(
@@ -110,6 +111,7 @@ public final class Tables {
         TableDefinition.Builder definition = TableDefinition.newBuilder()
                 .setVersion(version)
                 .setCreatedVersion(head.getCreatedVersion())
+                .setTruncatedVersion(head.getTruncatedVersion())
                 .setFirstBlockId(head.getFirstBlockId())
                 .setMetadataRequired(head.getMetadataRequired())
                 .setDropped(head.getDropped());

@@ -1,7 +1,9 @@
 package io.varve.engine.catalog;
 
+import com.google.common.collect.Iterators;
 import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.TableDefinition;
 import io.varve.engine.format.TableHead;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
@@ -10,17 +12,21 @@ import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TableDelta;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether the latest version still has the changes of an earlier mutation that made a version. */
 public final class UndoneCommits {
+    /** Bounds the time that a lookup takes on the shard's event loop. */
+    private static final int MAX_SCANNED_DEFINITION_COUNT = 1000;
+
     private UndoneCommits() {}
 
     /**
      * Returns whether the database was dropped or restored to before the version of {@code receipt}, a table that it
-     * changed was dropped, or one to which it added blocks was truncated.
+     * changed was dropped, or one whose blocks it changed was truncated. Its other tables may still have its changes.
      * {@code request} is a re-send or a lookup of the mutation.
      *
      * @param recordedTables what {@link #findChangedTables} returned for the mutation, if that was recorded
@@ -51,17 +57,42 @@ public final class UndoneCommits {
             TableHead head = Tables.findHead(view, name, database, tableKeys.get(index));
             if (head == null
                     || head.getCreatedVersion() > receipt.getVersion()
-                    || isCleared(head, receipt, tables, index)) {
+                    || isCleared(head, receipt, tables, index)
+                    || hasUnrecordedCreation(view, name, tableKeys.get(index), head, receipt)) {
                 return true;
             }
         }
         return false;
     }
 
+    /** Release 0.3.0 stores no created_version, so only a retained drop shows that it created the table again. */
+    private static boolean hasUnrecordedCreation(
+            IndexView view, String name, byte[] tableKey, TableHead head, CommitReceipt receipt) {
+        if (head.getCreatedVersion() != 0
+                || head.getDefinitionVersion() <= receipt.getVersion()
+                || head.getFirstBlockId() < receipt.getFirstBlockId() + receipt.getAddedBlockCount()) {
+            return false;
+        }
+        Lineage lineage =
+                Lineage.load(view, name, Databases.getDatabase(view, name).getVersion());
+        Iterator<TableDefinition> definitions = Tables.DEFINITIONS.scanValues(
+                view,
+                VersionedEntries.encodeKey(tableKey, head.getDefinitionVersion()),
+                VersionedEntries.encodeKey(tableKey, receipt.getVersion()));
+        return Iterators.any(
+                Iterators.limit(definitions, MAX_SCANNED_DEFINITION_COUNT),
+                definition -> definition.getDropped() && lineage.containsVersion(definition.getVersion()));
+    }
+
     /** Returns whether the table at {@code index} has started again without the mutation's change. */
     private static boolean isCleared(TableHead head, CommitReceipt receipt, ChangedTables tables, int index) {
         // A later truncation or re-creation starts a table above every block id of the commit.
         long endBlockId = receipt.getFirstBlockId() + receipt.getAddedBlockCount();
+        boolean hasRemovedBlocks = index < tables.getHasRemovedBlocksCount() && tables.getHasRemovedBlocks(index);
+        if ((hasRemovedBlocks || receipt.getAddedBlockCount() == 0)
+                && (head.getTruncatedVersion() > receipt.getVersion() || head.getFirstBlockId() > endBlockId)) {
+            return true;
+        }
         if (index >= tables.getHasAddedBlocksCount() || receipt.getAddedBlockCount() == 0) {
             // Any truncation counts if no added block can be present, or release 0.3.0 did not record their tables.
             return head.getDefinitionVersion() > receipt.getVersion()
@@ -79,7 +110,8 @@ public final class UndoneCommits {
         for (TableChange change : request.getCommit().getChangesList()) {
             if (!change.getDrop()) {
                 tables.addNames(change.getTable())
-                        .addHasAddedBlocks(change.getStagedBlockCount() + change.getAddedBlocksCount() > 0);
+                        .addHasAddedBlocks(change.getStagedBlockCount() + change.getAddedBlocksCount() > 0)
+                        .addHasRemovedBlocks(change.getTruncate() || change.getRemovedBlockIdsCount() > 0);
             }
         }
         return Optional.of(tables.build());
@@ -101,7 +133,9 @@ public final class UndoneCommits {
             ChangedTables.Builder tables = ChangedTables.newBuilder();
             for (TableDelta delta : manifest.getTablesList()) {
                 if (!delta.getDropped()) {
-                    tables.addNames(delta.getTable()).addHasAddedBlocks(delta.getAddedBlockCount() > 0);
+                    tables.addNames(delta.getTable())
+                            .addHasAddedBlocks(delta.getAddedBlockCount() > 0)
+                            .addHasRemovedBlocks(delta.getTruncated() || delta.getRemovedBlockIdsCount() > 0);
                 }
             }
             return tables.build();

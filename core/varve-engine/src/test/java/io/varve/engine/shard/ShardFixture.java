@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
@@ -143,6 +144,15 @@ final class ShardFixture {
 
     Root readRoot() {
         return environment.await(new ShardLog(new StoreClient(store, format, environment), 0).readRoot());
+    }
+
+    /** Returns the state at the checkpoint of {@code root}. */
+    Index openIndex(Root root) {
+        return new Index(
+                new StoreClient(store, format, environment),
+                new IndexCache(indexCacheBytes, environment),
+                "shards/0/",
+                root.manifest());
     }
 
     /** Lists a directory of shard 0. */

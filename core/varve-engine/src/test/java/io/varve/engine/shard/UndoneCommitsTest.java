@@ -2,13 +2,25 @@ package io.varve.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.varve.engine.catalog.UndoneCommits;
+import io.varve.engine.format.TableHead;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.Index;
+import io.varve.engine.index.WriteBatch;
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.state.Keys;
+import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.ExpireVersions;
 import io.varve.protocol.v1.GetOutcome;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Restore;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UndoneCommitsTest {
     private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
@@ -46,6 +58,58 @@ class UndoneCommitsTest {
         expireVersions();
 
         assertThat(isUndone(restore)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void truncationUndoesRemovalFromItsTable(boolean truncates) {
+        leader.execute(fixture.newCommit("one"));
+        Request.Builder move = fixture.newCommit("one");
+        move.getCommitBuilder().getChangesBuilder(0).setTable("archive");
+        move.getCommitBuilder()
+                .addChangesBuilder()
+                .setTable(ShardFixture.TABLE)
+                .setTruncate(truncates)
+                .addAllRemovedBlockIds(truncates ? List.of() : List.of(1L));
+        leader.execute(move);
+        Request.Builder metadataChange = fixture.newCommit();
+        metadataChange.getCommitBuilder().getChangesBuilder(0).setMetadata(ByteString.copyFromUtf8("schema"));
+        leader.execute(metadataChange);
+        assertThat(isUndone(move)).isFalse();
+
+        Request.Builder truncation = fixture.newCommit();
+        truncation.getCommitBuilder().getChangesBuilder(0).setTruncate(true);
+        long version = leader.execute(truncation).getReceipt().getVersion();
+        leader.execute(fixture.newRequest().setRestore(Restore.newBuilder().setVersion(version - 1)));
+        assertThat(isUndone(move)).isFalse();
+        leader.execute(fixture.newRequest().setRestore(Restore.newBuilder().setVersion(version)));
+        expireVersions();
+        assertThat(isUndone(move)).isTrue();
+    }
+
+    @Test
+    void reportsRecreationWithoutCreatedVersion() throws InvalidProtocolBufferException {
+        Request.Builder creation = fixture.newCommit();
+        CommitReceipt receipt = leader.execute(creation).getReceipt();
+        Request.Builder drop = fixture.newCommit();
+        drop.getCommitBuilder().getChangesBuilder(0).setDrop(true);
+        leader.execute(drop);
+        leader.execute(fixture.newCommit());
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        // Release 0.3.0 writes the head without that field.
+        Index index = fixture.openIndex(fixture.readRoot());
+        byte[] key = Keys.append(Keys.encode(ShardFixture.DATABASE), ShardFixture.TABLE);
+        ByteString head = fixture.environment.await(index.read(view -> view.get(Family.TABLE_HEADS, key)));
+        WriteBatch batch = new WriteBatch();
+        batch.put(
+                Family.TABLE_HEADS,
+                key,
+                TableHead.parseFrom(head).toBuilder().clearCreatedVersion().build());
+        index.applyBatch(batch);
+
+        boolean isUndone = fixture.environment.await(
+                index.read(view -> UndoneCommits.isUndone(view, creation.build(), receipt, null)));
+        assertThat(isUndone).isTrue();
     }
 
     private void expireVersions() {

@@ -60,12 +60,10 @@ final class UndoneCheck {
             if (!edit.drop()) {
                 undoVersion = Math.min(undoVersion, findNext(dropVersions.get(edit.table()), receipt));
             }
-            if (receipt.addedBlockCount() == 0
-                    && findNext(truncationVersions.get(edit.table()), receipt) <= maxVersion) {
-                // The answer then depends on whether any block was added in between.
-                return;
-            }
-            if (!edit.addedHashes().isEmpty()) {
+            boolean changesBlocks = edit.truncate()
+                    || !edit.addedHashes().isEmpty()
+                    || !edit.removedBlockIds().isEmpty();
+            if (!edit.drop() && (changesBlocks || receipt.addedBlockCount() == 0)) {
                 undoVersion = Math.min(undoVersion, findNext(truncationVersions.get(edit.table()), receipt));
             }
         }
