@@ -94,7 +94,7 @@ public final class RequestDigests {
         return request.getJob().hasSummary() && stored.equals(digestJob(request));
     }
 
-    /** Compares the block metadata suffix only if both digests have one. Those of store format 1 have none. */
+    /** Compares a suffix only if both digests have it. Those of earlier releases have fewer. */
     private static boolean matchesDigest(ByteString stored, ByteString computed) {
         return !stored.isEmpty() && !computed.isEmpty() && (stored.startsWith(computed) || computed.startsWith(stored));
     }
@@ -132,7 +132,21 @@ public final class RequestDigests {
         if (request.hasRestore()) {
             stream.putLong(request.getRestore().getVersion());
         }
-        return BlockCodec.encodeHash(stream.get()).concat(digestBlockMetadata(request));
+        ByteString suffix = digestBlockMetadata(request);
+        return BlockCodec.encodeHash(stream.get())
+                .concat(suffix.isEmpty() ? suffix : suffix.concat(digestRequiredFlags(request)));
+    }
+
+    /** Returns a digest of the tables whose metadata becomes required, or an empty string if the request sets no metadata. */
+    private static ByteString digestRequiredFlags(Request request) {
+        List<TableChange> changes = Requests.getChanges(request);
+        if (changes.stream().noneMatch(TableChange::hasMetadata)) {
+            return ByteString.EMPTY;
+        }
+        return ByteString.copyFrom(Longs.toByteArray(changes.stream()
+                .filter(change -> change.hasMetadata() && change.getMetadataRequired())
+                .mapToLong(change -> Hashing.xxh3_64().hashCharsToLong(change.getTable()))
+                .sum()));
     }
 
     private static ByteString digestFields(Request request) {

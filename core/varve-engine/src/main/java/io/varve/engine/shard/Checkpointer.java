@@ -106,6 +106,11 @@ final class Checkpointer implements Sweeper.Checkpoints {
         return lastAttempt;
     }
 
+    /** Waits for the checkpoint in progress. Every later one covers the decisions so far. */
+    CompletableFuture<Void> awaitCurrentCheckpoint() {
+        return lastAttempt.exceptionally(error -> null);
+    }
+
     /** Covers the whole log of a released epoch. The swap fails if a successor has replaced the root (R7). */
     CompletableFuture<Void> writeFinalCheckpoint() {
         return lastAttempt

@@ -179,7 +179,10 @@ final class Maintenance {
 
     private CompletableFuture<Void> trimLedger(Duration retention) {
         return epoch.decide(decision -> RequestLedger.trimEntries(decision, retention))
-                .thenAccept(firstDeadKey -> indexWriter.discardFrom(Family.LEDGER, firstDeadKey));
+                // A checkpoint from before the new horizon must keep the entries below it (R8).
+                .thenCompose(firstDeadKey -> checkpointer
+                        .awaitCurrentCheckpoint()
+                        .thenRun(() -> indexWriter.discardFrom(Family.LEDGER, firstDeadKey)));
     }
 
     private void repeatTask(String name, Duration interval, Supplier<CompletableFuture<Void>> task) {

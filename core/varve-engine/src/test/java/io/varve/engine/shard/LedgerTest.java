@@ -2,7 +2,14 @@ package io.varve.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.Index;
+import io.varve.engine.ledger.RequestLedger;
+import io.varve.engine.log.Root;
+import io.varve.engine.state.Keys;
 import io.varve.protocol.Failures;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.DropDatabase;
@@ -32,6 +39,40 @@ class LedgerTest {
         assertThat(fixture.startLeader().execute(commit))
                 .isEqualTo(original.toBuilder().setReplayed(true).build());
         assertThat(leader.readLatestVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void keyDoesNotReplayMetadataThatIsNowRequired() {
+        Request.Builder commit = fixture.newCommit("a").clearRequestId().setIdempotencyKey("job");
+        commit.getCommitBuilder().getChangesBuilder(0).setMetadata(ByteString.copyFromUtf8("schema"));
+        leader.execute(commit);
+        assertThat(leader.execute(commit).getReplayed()).isTrue();
+
+        commit.getCommitBuilder().getChangesBuilder(0).setMetadataRequired(true);
+        assertThat(leader.execute(commit).getFailure().getCode()).isEqualTo(FailureCode.ALREADY_COMMITTED);
+    }
+
+    @Test
+    void checkpointKeepsTheEntriesThatItsHorizonCovers() {
+        RequestId id = RequestId.parse(
+                leader.execute(fixture.newCommit("a")).getReceipt().getRequestId());
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        leader.connection.holdRequests("put .*/index/.*");
+        leader.execute(fixture.newCommit("b"));
+        fixture.environment.runFor(Duration.ofMinutes(8));
+        long checkpoint = fixture.readRoot().getCheckpoint();
+        leader.connection.releaseRequests();
+        Root root = fixture.readRoot();
+        for (int readCount = 0; readCount < 1000 && root.getCheckpoint() == checkpoint; readCount++) {
+            fixture.environment.runFor(Duration.ofMillis(10));
+            root = fixture.readRoot();
+        }
+        assertThat(root.getCheckpoint()).isGreaterThan(checkpoint);
+
+        Index index = fixture.openIndex(root);
+        boolean deniesCommit = fixture.environment.await(index.read(view -> RequestLedger.isCovered(view, id)
+                && !view.scan(Family.LEDGER, new byte[0], Keys.getNamesEnd()).next()));
+        assertThat(deniesCommit).isFalse();
     }
 
     @Test
