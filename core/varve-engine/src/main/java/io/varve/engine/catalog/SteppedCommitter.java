@@ -289,6 +289,10 @@ public final class SteppedCommitter {
             for (int index = 0; index < change.getRemovedBlockIdsCount(); index++) {
                 stream.putLong(change.getRemovedBlockIds(index));
             }
+            // Each step checks only its own batches.
+            if (change.hasFormatCheck()) {
+                stream.putByteArray(change.getFormatCheck().toByteArray());
+            }
         }
         // An object is uploaded for one request, so its name stands for the added blocks.
         request.getInternal().getUploadsList().forEach(upload -> stream.putString(upload.getObject()));

@@ -9,6 +9,7 @@ import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -97,6 +98,35 @@ class LargeCommitTest {
                 .isEqualTo(1);
 
         assertThat(successor.listHashes(1)).isEqualTo(hashes);
+    }
+
+    @Test
+    void formatCheckCoversTheStepsOfAnEarlierCommit() {
+        TestTransaction transaction = new TestTransaction(fixture, leader);
+        int batchSize = 1000;
+        String[] blocks =
+                IntStream.range(0, BLOCK_COUNT).mapToObj(Integer::toString).toArray(String[]::new);
+        for (int index = 0; index < BLOCK_COUNT / batchSize; index++) {
+            Request.Builder stage =
+                    transaction.newStage(index, Arrays.copyOfRange(blocks, index * batchSize, (index + 1) * batchSize));
+            if (index > 0) {
+                stage.getStageBatchBuilder()
+                        .getBatchBuilder()
+                        .getChangesBuilder(0)
+                        .getFormatCheckBuilder()
+                        .addColumnHashes(1);
+            }
+            assertThat(leader.execute(leader.uploadBlocks(stage)).hasFailure()).isFalse();
+        }
+        ShardFixture.TestNode successor = replaceLeaderDuring(transaction.newCommit(BLOCK_COUNT / batchSize, blocks));
+        Request.Builder typedCommit = transaction.newCommit(BLOCK_COUNT / batchSize, blocks);
+        typedCommit
+                .getCommitBuilder()
+                .getChangesBuilder(0)
+                .getFormatCheckBuilder()
+                .addColumnHashes(1);
+
+        assertThat(successor.execute(typedCommit).getFailure().getCode()).isEqualTo(FailureCode.JOURNAL_MISMATCH);
     }
 
     private ShardFixture.TestNode replaceLeaderDuring(Request.Builder commit) {
