@@ -84,6 +84,13 @@ public final class Expiry {
     /** Returns the lowest version that {@code rule} keeps. */
     private static long resolveRule(IndexView view, @Nullable WallTime now, Request request, ExpireVersions rule) {
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
+        if (rule.hasMaxHorizon() && rule.getMaxHorizon() < database.getFirstVersion()) {
+            throw Databases.newConflict(
+                    FailureCode.VERSION_CONFLICT,
+                    request.getDatabase(),
+                    database,
+                    "it was created after the expiry was estimated");
+        }
         long beforeVersion = switch (rule.getRuleCase()) {
             case BEFORE_VERSION, RULE_NOT_SET -> rule.getBeforeVersion();
             case KEPT_VERSION_COUNT ->
