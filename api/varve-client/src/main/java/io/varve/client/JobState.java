@@ -138,6 +138,7 @@ final class JobState {
      */
     CompletableFuture<Response> sendAttempt(
             CompositeOperation operation, Request.Builder request, RunOrigin callOrigin) {
+        checkRequestId(request);
         boolean hasCallerId = !request.getRequestId().isEmpty() || outcome.mayHaveSentId();
         request.setRequestId(selectRequestId(request)).setIdempotencyKey(selectIdempotencyKey(request));
         RunOutcome.Attempt attempt =
@@ -154,6 +155,17 @@ final class JobState {
     /** Ends the pending attempts, and fails later ones unsent. */
     void abortAttempts(String reason) {
         abortReason.complete(reason);
+    }
+
+    /** A commit under another id would escape a resolve of the saved one. Only a refusal can have made that unusable. */
+    void checkRequestId(Request.Builder request) {
+        checkArgument(
+                !isIdSaved
+                        || request.getRequestId().isEmpty()
+                        || request.getRequestId().equals(requestId.get())
+                        || outcome.hasRefusal(),
+                "The commit has request id %s; expected none, or the one with which its job or transaction began",
+                request.getRequestId());
     }
 
     /** Returns the request id of the attempt {@code request}: its own, the job's, or empty. */

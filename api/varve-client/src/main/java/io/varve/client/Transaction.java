@@ -302,6 +302,7 @@ public final class Transaction implements AutoCloseable {
 
     /** Sends the commit after a staging failure too: only the leader knows the journal, the key and the request id. */
     private CompletableFuture<Response> runCommit(CompositeOperation operation, Request.Builder request) {
+        job.checkRequestId(request);
         RunOrigin origin = database.beginRun(job.selectIdempotencyKey(request));
         StagingPipeline current;
         synchronized (this) {

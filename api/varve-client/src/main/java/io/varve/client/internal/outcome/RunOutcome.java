@@ -37,6 +37,7 @@ public final class RunOutcome {
     private boolean isCommitOwn;
     private boolean hasSuccessfulAttempt;
     private boolean isFenced;
+    private boolean hasRefusal;
     private final Set<String> requestIds = new HashSet<>();
     private int pendingAttemptCount;
     private boolean hasUncertainAttempt;
@@ -65,6 +66,11 @@ public final class RunOutcome {
 
     public synchronized boolean hasSuccessfulAttempt() {
         return hasSuccessfulAttempt;
+    }
+
+    /** Returns whether an attempt or a step of this run has ended in a final refusal. */
+    public synchronized boolean hasRefusal() {
+        return hasRefusal;
     }
 
     /** Returns whether the run has made no attempt and found no commit. */
@@ -164,6 +170,10 @@ public final class RunOutcome {
                                 .setOutcome(OutcomeReport.newBuilder().setResponse(commit))
                                 .build());
         if (result.getOutcomeClass() == OutcomeClass.REFUSED) {
+            if (failure.getCode() == FailureCode.LEDGER_EXPIRED) {
+                // A forgotten transaction may have committed without this run's key.
+                return OutcomeClassifier.reportUncertain(failure);
+            }
             recordFence();
         }
         return Failures.newResponse(result);
@@ -209,6 +219,7 @@ public final class RunOutcome {
 
     private void recordFence() {
         isFenced = true;
+        hasRefusal = true;
         hasUnrecordedAttempt = false;
     }
 
