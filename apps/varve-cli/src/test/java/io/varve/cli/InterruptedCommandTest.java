@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands in their own processes, which get a signal or wait at a prompt while the database changes. */
 @Tag("slow")
@@ -41,6 +43,24 @@ class InterruptedCommandTest extends TableCommandTestBase {
         process.getOutputStream().write(new byte[2_000_000]);
         process.toHandle().destroy();
         process.getOutputStream().close();
+        assertThat(process.waitFor()).isEqualTo(1);
+        assertThat(runJson("outcome", database, "--idempotency-key=job")
+                        .parseJson(0)
+                        .get("outcome")
+                        .textValue())
+                .isEqualTo("cancelled");
+    }
+
+    /** The signal reaches the rest of the process group, and the JVM is too slow to handle its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"commit %s --table=raw --add=-", "import %s events - --format=csv"})
+    void signalThatTheJvmHasNotHandledCommitsNothing(String command) throws Exception {
+        Process process = startCommand(command.replace("%s", database) + " --idempotency-key=job");
+        process.getOutputStream().write(("id,name\n" + "1,a\n".repeat(400_000)).getBytes(UTF_8));
+        process.descendants().forEach(ProcessHandle::destroy);
+        process.getOutputStream().close();
+
+        awaitOutput(process, "interrupted by a signal");
         assertThat(process.waitFor()).isEqualTo(1);
         assertThat(runJson("outcome", database, "--idempotency-key=job")
                         .parseJson(0)
@@ -125,7 +145,7 @@ class InterruptedCommandTest extends TableCommandTestBase {
     }
 
     private static String formatCommand(String arguments) {
-        return "exec '%s' %s %s"
+        return "exec '%s' --add-opens=java.base/java.nio=ALL-UNNAMED %s %s"
                 .formatted(
                         Path.of(System.getProperty("java.home"), "bin", "java"),
                         VarveCommand.class.getName(),

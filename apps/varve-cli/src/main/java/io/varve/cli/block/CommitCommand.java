@@ -7,6 +7,7 @@ import io.varve.cli.command.CommitCommandBase;
 import io.varve.cli.command.CommitOptions;
 import io.varve.cli.command.OffsetOptions;
 import io.varve.cli.command.ProgressBar;
+import io.varve.cli.command.SignalProbe;
 import io.varve.cli.output.Fields;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
@@ -15,6 +16,7 @@ import io.varve.client.Transaction;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.FailureCode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +62,7 @@ public final class CommitCommand extends CommitCommandBase {
     }
 
     @Override
-    protected Fields runMutation(Job job) {
+    protected Fields runMutation(Job job) throws IOException {
         CommitResult result;
         try {
             result = commitFiles(job, options.getExpectedVersion());
@@ -82,8 +84,13 @@ public final class CommitCommand extends CommitCommandBase {
                                 .toList());
     }
 
-    private CommitResult commitFiles(Job job, Optional<Long> expectedVersion) {
-        FileBlocks blocks = new FileBlocks(addedFiles);
+    private CommitResult commitFiles(Job job, Optional<Long> expectedVersion) throws IOException {
+        try (SignalProbe signals = new SignalProbe(addedFiles)) {
+            return commitBlocks(job, new FileBlocks(addedFiles, signals), expectedVersion);
+        }
+    }
+
+    private CommitResult commitBlocks(Job job, FileBlocks blocks, Optional<Long> expectedVersion) {
         if (getIdempotencyKey() != null) {
             job.beginRun();
         }

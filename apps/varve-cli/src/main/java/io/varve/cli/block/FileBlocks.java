@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.AbstractIterator;
 import io.varve.cli.command.BlockingInput;
 import io.varve.cli.command.ProgressBar;
+import io.varve.cli.command.SignalProbe;
 import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.FileInputStream;
@@ -23,11 +24,13 @@ final class FileBlocks extends AbstractIterator<byte[]> {
     private static final String STDIN = "-";
 
     private final Deque<String> remainingFiles;
+    private final SignalProbe signals;
     private final long totalBytes;
     private @Nullable InputStream input;
 
     /** Throws {@link IllegalArgumentException} if a file is missing, before anything is sent. */
-    FileBlocks(List<String> names) {
+    FileBlocks(List<String> names, SignalProbe signals) {
+        this.signals = signals;
         List<File> files = names.stream()
                 .filter(name -> !name.equals(STDIN))
                 .map(File::new)
@@ -61,9 +64,7 @@ final class FileBlocks extends AbstractIterator<byte[]> {
             }
             remainingFiles.remove();
         }
-        if (totalBytes == ProgressBar.UNKNOWN_TOTAL) {
-            BlockingInput.awaitPendingSignal();
-        }
+        signals.checkNoSignal();
         return endOfData();
     }
 

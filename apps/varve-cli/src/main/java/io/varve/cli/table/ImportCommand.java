@@ -3,6 +3,7 @@ package io.varve.cli.table;
 import com.google.common.base.Splitter;
 import io.varve.cli.command.OffsetOptions;
 import io.varve.cli.command.ProgressBar;
+import io.varve.cli.command.SignalProbe;
 import io.varve.cli.output.Fields;
 import io.varve.client.Job;
 import io.varve.sql.ImportResult;
@@ -50,7 +51,8 @@ public final class ImportCommand extends TableMutationCommand {
         String names =
                 paths.stream().map(path -> String.valueOf(path.getFileName())).collect(Collectors.joining(", "));
         ImportResult imported;
-        try (ProgressBar progress = new ProgressBar(getInvocation(), "Importing", ProgressBar.UNKNOWN_TOTAL)) {
+        try (SignalProbe signals = new SignalProbe(files);
+                ProgressBar progress = new ProgressBar(getInvocation(), "Importing", ProgressBar.UNKNOWN_TOTAL)) {
             imported = VarveSql.importFiles(
                     job.getDatabase(),
                     target.table,
@@ -61,7 +63,12 @@ public final class ImportCommand extends TableMutationCommand {
                                     .toList())
                             .replaceWhere(replaceCondition),
                     offsets.applyTo(createWriteOptions("Import " + names)).withIdempotencyKey(getIdempotencyKey()),
-                    progress::setProgress);
+                    (byteCount, totalBytes) -> {
+                        // Progress begins when all pipes have been copied, and is reported at least once before the
+                        // commit.
+                        signals.checkNoSignal();
+                        progress.setProgress(byteCount, totalBytes);
+                    });
         }
         Fields result = describeCommit(imported.commit()).add("row_count", imported.rowCount());
         if (!upsertKey.isEmpty() || replaceCondition != null) {

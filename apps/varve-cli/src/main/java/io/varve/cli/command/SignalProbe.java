@@ -1,0 +1,52 @@
+package io.varve.cli.command;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a pipe ended because its process group got a signal, as on Ctrl-C. The JVM handles its own after an unbounded
+ * delay, but a child process cannot exit normally while one is pending. Thread-safe.
+ */
+public final class SignalProbe implements AutoCloseable {
+    private final @Nullable Process child;
+
+    // Guarded by this.
+    private boolean hasPassed;
+
+    /** Create it before the first read of {@code fileNames}. It does nothing if all are regular files. */
+    public SignalProbe(List<String> fileNames) throws IOException {
+        boolean hasPipe = fileNames.stream().anyMatch(name -> name.equals("-") || !new File(name).isFile());
+        child = hasPipe ? new ProcessBuilder("cat").start() : null;
+    }
+
+    /** Call it after the end of all files. Throws {@link CancellationException} if a signal preceded that. */
+    public synchronized void checkNoSignal() {
+        if (child == null || hasPassed) {
+            return;
+        }
+        // A signal for this process alone does not reach the child.
+        BlockingInput.awaitPendingSignal();
+        try {
+            child.getOutputStream().close();
+            hasPassed = child.waitFor() == 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            hasPassed = false;
+        }
+        if (!hasPassed) {
+            throw new CancellationException(Invocation.SIGNAL_MESSAGE);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (child != null) {
+            child.destroy();
+        }
+    }
+}
