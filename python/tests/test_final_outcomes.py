@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+import threading
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Future
+from typing import Any
 
 import pytest
 from local_cluster import LocalCluster
@@ -10,6 +13,7 @@ from scripted_node import ScriptedNode
 
 import varve
 from varve import aio
+from varve._call import MutationCall
 from varve._job import Job
 
 Commit = Callable[[], Awaitable[object]]
@@ -43,17 +47,11 @@ def run_until_timeout(node: ScriptedNode, function: Commit, timeout_form: str) -
 
     async def expire_timeout() -> None:
         await asyncio.to_thread(node.wait_for_request, "commit")
-        loop = asyncio.get_running_loop()
-        read_time = loop.time
-        loop.time = lambda: read_time() + 100  # type: ignore[method-assign]
+        advance_loop_time()
 
     async def run_function() -> None:
         expiry = asyncio.create_task(expire_timeout())
-        if timeout_form == "wait_for":
-            await asyncio.wait_for(function(), 100)
-        else:
-            async with asyncio.timeout(100):
-                await function()
+        await run_with_timeout(function, timeout_form)
         await expiry
 
     node.scripts["commit"] = "SILENCE"
@@ -78,6 +76,93 @@ def test_timeout_reports_uncertain_outcome(
     with raises_in_group if "task_group" in (form, inner_form) else pytest.raises(varve.UncertainOutcomeError):
         run_until_timeout(node, run_form, timeout_form)
     asyncio.run(client.close())
+
+
+async def run_with_timeout(function: Commit, timeout_form: str) -> None:
+    if timeout_form == "wait_for":
+        await asyncio.wait_for(function(), 100)
+    else:
+        async with asyncio.timeout(100):
+            await function()
+
+
+def advance_loop_time() -> None:
+    loop = asyncio.get_running_loop()
+    read_time = loop.time
+    loop.time = lambda: read_time() + 100  # type: ignore[method-assign]
+
+
+@pytest.fixture(params=["coroutine", "future"])
+def successful_commit(request: pytest.FixtureRequest, node: ScriptedNode) -> Iterator[Commit]:
+    node.scripts["commit"] = "RECEIPT"
+    if request.param == "future":
+        with varve.connect(node.address) as blocking_client:
+            yield lambda: asyncio.wrap_future(blocking_client.get_database("acme").new_commit().commit_async())
+    else:
+        client = aio.connect(node.address)
+        yield lambda: client.get_database("acme").new_commit().commit()
+        asyncio.run(client.close())
+
+
+@pytest.fixture
+def mutations(monkeypatch: pytest.MonkeyPatch) -> list[MutationCall[Any]]:
+    """The calls that have started."""
+    calls: list[MutationCall[Any]] = []
+    initialize_call = MutationCall.__init__
+
+    def record_call(call: MutationCall[Any], loop: asyncio.AbstractEventLoop, function: Commit, job: Job) -> None:
+        initialize_call(call, loop, function, job)
+        calls.append(call)
+
+    monkeypatch.setattr(MutationCall, "__init__", record_call)
+    return calls
+
+
+@pytest.mark.parametrize("timeout_form", ["timeout", "wait_for"])
+@pytest.mark.parametrize("form", ["direct", "wait_for", "gather_exceptions"])
+@pytest.mark.parametrize("has_pending_sibling", [False, True])
+@pytest.mark.parametrize("iteration_count", range(8))
+def test_timeout_after_the_response_does_not_hide_it(
+    successful_commit: Commit,
+    mutations: list[MutationCall[Any]],
+    form: str,
+    timeout_form: str,
+    has_pending_sibling: bool,
+    iteration_count: int,
+) -> None:
+    """The loop is blocked until the response has arrived, and the timeout expires `iteration_count` turns later."""
+
+    async def expire_timeout() -> None:
+        while not mutations:  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        is_delivered = threading.Event()
+        Future.add_done_callback(mutations[0], lambda _: is_delivered.set())
+        is_delivered.wait()
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        advance_loop_time()
+
+    async def run_form() -> None:
+        siblings = [asyncio.sleep(600)] if has_pending_sibling else []
+        results = asyncio.gather(FORMS[form](successful_commit), *siblings)
+        expiry = asyncio.create_task(expire_timeout())
+        await results
+        expiry.cancel()
+
+    with (pytest.raises if has_pending_sibling else contextlib.suppress)(varve.UncertainOutcomeError):
+        asyncio.run(run_with_timeout(run_form, timeout_form))
+    assert mutations[0].exception() is None
+
+
+@pytest.mark.parametrize("timeout_form", ["timeout", "wait_for"])
+def test_timeout_is_ordinary_after_gather_has_returned(successful_commit: Commit, timeout_form: str) -> None:
+    async def commit_and_sleep() -> None:
+        await asyncio.gather(successful_commit())
+        advance_loop_time()
+        await asyncio.sleep(600)
+
+    with pytest.raises(TimeoutError):
+        asyncio.run(run_with_timeout(commit_and_sleep, timeout_form))
 
 
 def test_timeout_is_ordinary_after_caller_handled_the_outcome(node: ScriptedNode) -> None:

@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from typing import Any, Generic, TypeVar
 
 from varve._job import Job
-from varve._timeouts import ErrorFinder, guard_timeouts, repeat_cancellation
+from varve._timeouts import ErrorFinder, guard_result, guard_timeouts, repeat_cancellation
 from varve.errors import RejectedError, UncertainOutcomeError
 
 _T = TypeVar("_T")
@@ -62,12 +62,13 @@ class Call(Future[_T], Generic[_T]):
 class _Completion(asyncio.Future[None]):
     """What a task awaits in place of a mutation."""
 
-    def __init__(self, find_error: ErrorFinder) -> None:
+    def __init__(self, task: asyncio.Task[Any], find_error: ErrorFinder) -> None:
         super().__init__()
+        self._task = task
         self._find_error = find_error
 
     def cancel(self, msg: object = None) -> bool:
-        guard_timeouts(self, self._find_error)
+        guard_timeouts(self._task, self._find_error)
         return super().cancel(msg)
 
     def set_if_pending(self) -> None:
@@ -105,7 +106,8 @@ class MutationCall(Call[_T]):
     def cancel(self, msg: object = None) -> bool:
         is_awaited = self._caller_loop is not None and not self.done()
         self._is_cancelled_by_asyncio |= is_awaited
-        if is_awaited:
+        # A call that is done may not have reached its caller yet.
+        if self._caller_loop is not None:
             guard_timeouts(self, self._find_uncertain_error)
         super().cancel()
         # After a false, asyncio would raise a CancelledError in place of the outcome.
@@ -148,12 +150,17 @@ class MutationCall(Call[_T]):
                 raise
             # asyncio.timeout and wait_for would turn a CancelledError into a TimeoutError, which hides the outcome.
             repeat_cancellation(task, cancel_count)
+        self._guard_result(task)
         return self.result()
 
     async def _await_completion(self, task: asyncio.Task[Any]) -> None:
-        completion = _Completion(self._find_uncertain_error)
+        completion = _Completion(task, self._find_uncertain_error)
         self._notify_loop(task.get_loop(), completion.set_if_pending)
         await completion
+
+    def _guard_result(self, future: object) -> None:
+        if not isinstance(self.exception(), RejectedError):
+            guard_result(future, self._find_uncertain_error)
 
     def _find_uncertain_error(self) -> BaseException | None:
         """Returns the error for a caller that does not receive this call's outcome, or None if it had no effect."""
@@ -173,4 +180,5 @@ class MutationCall(Call[_T]):
 
     def _run_callback(self, callback: Callable[[Future[_T]], object]) -> None:
         if callback not in self._removed_callbacks:
+            self._guard_result(self)
             callback(self)

@@ -6,9 +6,9 @@ tasks that wait for it, and wraps the method that their timeouts call last.
 """
 
 import asyncio
-import inspect
+import contextlib
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 ErrorFinder = Callable[[], BaseException | None]
@@ -67,9 +67,24 @@ class _WaitForGuard:
         return removed_count
 
 
-def guard_timeouts(future: object, find_error: ErrorFinder) -> None:
-    """Call it from `cancel` of the `future` that stands for a mutation."""
-    pending: list[tuple[Any, _Interruption]] = [(future, _Interruption(find_error, (), False))]
+class _ResultGuard:
+    """Replaces `cancel` of a future that carries an outcome. asyncio calls it even when it is done, to discard it."""
+
+    def __init__(self, future: asyncio.Future[Any]) -> None:
+        self.find_error: ErrorFinder = lambda: None
+        self.waiters: list[Any] = []
+        self.source = future
+        self._cancel = future.cancel
+
+    def __call__(self, msg: object = None) -> bool:
+        for waiter in self.waiters if self.source.done() else ():
+            guard_timeouts(waiter, self.find_error, is_indirect=True)
+        return self._cancel(msg)
+
+
+def guard_timeouts(future: object, find_error: ErrorFinder, is_indirect: bool = False) -> None:
+    """Call it when `future`, which stands for a mutation or waits for one, is cancelled."""
+    pending: list[tuple[Any, _Interruption]] = [(future, _Interruption(find_error, (), is_indirect))]
     while pending:
         awaited, interruption = pending.pop()
         if isinstance(awaited, asyncio.Task):
@@ -77,21 +92,36 @@ def guard_timeouts(future: object, find_error: ErrorFinder) -> None:
                 continue
             _add_guard(awaited, "uncancel", _TimeoutGuard, interruption)
             interruption = _Interruption(find_error, (*interruption.inner_tasks, awaited), True)
-        for callback, _ in awaited._callbacks or ():
-            owner, indirect = getattr(callback, "__self__", None), interruption._replace(is_indirect=True)
-            if isinstance(owner, asyncio.Task):
-                pending.append((owner, interruption))
-            elif isinstance(owner, asyncio.TaskGroup):
-                pending.append((vars(owner)["_parent_task"], indirect))
-            elif getattr(callback, "__qualname__", "") == "gather.<locals>._done_callback":
-                pending.append((inspect.getclosurevars(callback).nonlocals["outer"], indirect))
-            elif getattr(getattr(callback, "func", None), "__name__", "") == "_release_waiter":
+        for callback, waiter in _list_waiters(awaited):
+            is_awaiting_task = getattr(callback, "__self__", None) is waiter
+            if _is_wait_for_callback(callback):
                 _add_guard(awaited, "remove_done_callback", _WaitForGuard, interruption)
                 # wait_for cancels the future before it awaits the waiter.
-                waiter = callback.args[0]
-                pending.append(
-                    (waiter if waiter._callbacks else asyncio.current_task(waiter.get_loop()) or waiter, indirect)
-                )
+                if not waiter._callbacks:
+                    waiter = asyncio.current_task(waiter.get_loop()) or waiter
+            pending.append((waiter, interruption if is_awaiting_task else interruption._replace(is_indirect=True)))
+
+
+def guard_result(future: object, find_error: ErrorFinder) -> None:
+    """Call it when a mutation ends in `future`, so that no timeout discards the outcome on its way to the caller."""
+    pending: list[tuple[Any, Any]] = [(future, future)]
+    while pending:
+        (child, awaited), waiters = pending.pop(), []
+        # A release of Python with other private names must not fail a mutation that has succeeded.
+        with contextlib.suppress(AttributeError, LookupError, ValueError):
+            waiters = [waiter for _, waiter in _list_waiters(awaited)]
+            if awaited is not future and awaited.done():
+                # A cancellation has taken the callbacks, and has not reached the mutation.
+                waiters = [task for task in asyncio.all_tasks() if getattr(task, "_fut_waiter", None) is awaited]
+            elif awaited is not future and isinstance(awaited, asyncio.Task):
+                guard_timeouts(awaited, find_error, is_indirect=True)
+        if waiters:
+            if not isinstance(awaited.cancel, _ResultGuard):
+                awaited.cancel = _ResultGuard(awaited)
+            awaited.cancel.find_error, awaited.cancel.waiters = find_error, waiters
+            # Only a task can pass the outcome of its child to the caller's code.
+            awaited.cancel.source = awaited if isinstance(awaited, asyncio.Task) else child
+            pending += [(awaited, waiter) for waiter in waiters]
 
 
 def repeat_cancellation(task: asyncio.Task[Any], initial_cancel_count: int) -> None:
@@ -103,6 +133,25 @@ def repeat_cancellation(task: asyncio.Task[Any], initial_cancel_count: int) -> N
             task.cancel()
 
     task.get_loop().call_soon(cancel_task)
+
+
+def _list_waiters(future: asyncio.Future[Any]) -> Iterator[tuple[Any, Any]]:
+    """Yields each done callback of `future` that belongs to asyncio, with the task or future that it completes."""
+    callback: Any
+    for callback, _ in future._callbacks or ():
+        owner = getattr(callback, "__self__", None)
+        if isinstance(owner, asyncio.Task):
+            yield callback, owner
+        elif isinstance(owner, asyncio.TaskGroup):
+            yield callback, vars(owner)["_parent_task"]
+        elif getattr(callback, "__qualname__", "") == "gather.<locals>._done_callback":
+            yield callback, callback.__closure__[callback.__code__.co_freevars.index("outer")].cell_contents
+        elif _is_wait_for_callback(callback):
+            yield callback, callback.args[0]
+
+
+def _is_wait_for_callback(callback: object) -> bool:
+    return getattr(getattr(callback, "func", None), "__name__", "") == "_release_waiter"
 
 
 def _add_guard(
