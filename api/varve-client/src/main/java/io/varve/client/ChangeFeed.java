@@ -46,7 +46,10 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
         return advancePast(startPoll().awaitResult());
     }
 
-    /** If the future, a dependent stage or a wait for one times out or is cancelled, the next poll returns its versions. */
+    /**
+     * If the future, a stage that its methods return or a wait for one times out or is cancelled, the next poll returns its
+     * versions. It cannot observe a future that took it as an argument, such as that of {@code allOf}.
+     */
     public CompletableFuture<List<VersionInfo>> pollAsync() {
         Call<List<VersionInfo>> call = startPoll();
         FeedPoll poll = new FeedPoll();

@@ -85,8 +85,15 @@ final class FeedPoll {
 
         @Override
         public boolean isDone() {
+            synchronized (FeedPoll.this) {
+                if (hasEnded() || page == null) {
+                    return hasEnded();
+                }
+                // Dependent stages receive the page now. Without one, only a wait receives it.
+                isAbandoned &= stages.size() == 1;
+            }
             releasePage();
-            return super.isDone();
+            return hasEnded();
         }
 
         @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     @Test
@@ -34,10 +36,7 @@ class ChangeFeedTest {
     @ValueSource(strings = {"complete", "cancel", "get", "dependent", "chain", "dependentGet"})
     void nextPollReturnsVersionsOfAbandonedPoll(String form) throws InterruptedException {
         BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = VarveClient.builder()
-                .handler(ChangeFeedTest::returnTwoVersions)
-                .callbackExecutor(callbacks::add)
-                .build()) {
+        try (VarveClient client = connectClient(callbacks)) {
             ChangeFeed feed = client.getDatabase("acme").watch(0);
             CompletableFuture<List<VersionInfo>> poll = feed.pollAsync();
             switch (form) {
@@ -64,10 +63,7 @@ class ChangeFeedTest {
     @Test
     void repeatedWaitReceivesVersions() throws InterruptedException {
         BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = VarveClient.builder()
-                .handler(ChangeFeedTest::returnTwoVersions)
-                .callbackExecutor(callbacks::add)
-                .build()) {
+        try (VarveClient client = connectClient(callbacks)) {
             ChangeFeed feed = client.getDatabase("acme").watch(0);
             CompletableFuture<Integer> count = feed.pollAsync().thenApply(List::size);
             assertThatThrownBy(() -> count.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
@@ -75,6 +71,53 @@ class ChangeFeedTest {
             assertThat(count.join()).isEqualTo(2);
             assertThat(feed.getLastVersion()).isEqualTo(2);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nextPollRepeatsNothingThatAStageReceivedThroughIsDone(boolean isCancelled) throws InterruptedException {
+        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+        try (VarveClient client = connectClient(callbacks)) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            List<VersionInfo> received = new ArrayList<>();
+            CompletableFuture<Void> stage =
+                    feed.pollAsync().thenAccept(received::addAll).thenRun(() -> {});
+            assertThatThrownBy(() -> stage.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            if (isCancelled) {
+                stage.cancel(true);
+            }
+            callbacks.take().run();
+            assertThat(stage.isDone()).isTrue();
+
+            received.addAll(feed.poll());
+            assertThat(received)
+                    .extracting(VersionInfo::version)
+                    .startsWith(1L, 2L)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A future cannot observe a wait for one that another class derived from it",
+            withExceptions = AssertionError.class)
+    void nextPollReturnsVersionsAfterTimeoutOfCombinedFuture() throws InterruptedException {
+        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+        try (VarveClient client = connectClient(callbacks)) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            CompletableFuture<Void> combined = CompletableFuture.allOf(feed.pollAsync());
+            assertThatThrownBy(() -> combined.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            callbacks.take().run();
+
+            assertThat(feed.getLastVersion()).isZero();
+        }
+    }
+
+    private static VarveClient connectClient(BlockingQueue<Runnable> callbacks) {
+        return VarveClient.builder()
+                .handler(ChangeFeedTest::returnTwoVersions)
+                .callbackExecutor(callbacks::add)
+                .build();
     }
 
     private static CompletableFuture<Response> returnTwoVersions(Request request) {
