@@ -15,10 +15,8 @@ the next `await` of a cleanup.
 
 A cancellation runs synchronously from the timeout to the awaited future. The future's `cancel` finds the timeout on the stack, and wraps
 the method that the timeout calls last, which then raises the uncertain outcome. A caller that has handled the outcome inside the block
-still gets its `TimeoutError`. This uses private names of asyncio. If they change, the guard does nothing and the tests fail. It was run on
-Python 3.11 only.
-
-A mutation that had completed before the timeout expired is not covered: its caller has received the result, even if `gather` then drops it.
+still gets its `TimeoutError`. This uses private names of asyncio. If they change, the guard does nothing and the tests fail. The tests of timeouts pass on
+Python 3.11 to 3.14.
 
 ## Alternatives and mistakes
 
@@ -38,3 +36,8 @@ A stack walk for each cancelled mutation. Not measured.
 An independent review found that `wait_for` and `TaskGroup` cancel their children in a later turn, when the timeout is no longer on the
 stack. The guard now follows the done callbacks up to every cancelled task instead of reading the stack. The test covers all pairs of seven
 forms.
+
+A second independent test of the clients found a bare `TimeoutError` on a busy event loop. The response and the timeout came in one turn, and a future that is done has no callbacks to follow.
+A `gather` with a slower argument dropped a finished call's result likewise. A mutation that ends now records the futures above it, and cancelling one that still holds the outcome installs the guard.
+A task that has received the result and then waits for something else still gets its `TimeoutError`. The test expires the timeout in each of the first eight turns after the response: 126 of its 192 cases failed on Python 3.11.
+The cost is that walk for each awaited mutation, which was not measured.

@@ -19,8 +19,10 @@ in 10 s still prints its `resolve` command. Reads of `--add` and of the prompt e
 uncertain while they run.
 
 Ctrl-C also ends the producer, and the JVM can see the end of the pipe before it handles the signal. No API reports a pending signal, so
-`commit` waits 200 ms after the end of a pipe. A signal that takes longer to be handled still races with the commit. The exit code is true
-in that case, but the input can be short.
+`commit` waits 200 ms after the end of a pipe. That did not cover a JVM that is slower, nor `import`. Both commands now start a child, `cat`, before they read a pipe,
+and close its input afterwards. Ctrl-C signals the whole process group, and the child cannot exit with 0 while that signal is pending.
+
+A signal for the command alone still has only the 200 ms. If it is sent after the producer has ended, no fix exists: until then, the command sees exactly what a complete input shows.
 
 ## Tests
 
@@ -28,4 +30,4 @@ in that case, but the input can be short.
 
 ## Cost
 
-200 ms for a commit from a pipe. The new method `Job.abortAttempts`.
+200 ms and a child process for a commit or an import from a pipe. The new method `Job.abortAttempts`.

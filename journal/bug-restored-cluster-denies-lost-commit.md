@@ -14,7 +14,7 @@ Neither an id nor a log position names its cluster.
 
 `resolve` of an unknown id is uncertain if the id's time is less than five minutes after the restore. A re-send still runs, once. A greater lead remains open. Ids are made without a cluster, so the only complete fix is the suggested refusal of ids from the future, which would stop every commit of a client with such a clock.
 
-For one ledger retention after a restore, a keyed request without an id passes a fence only with the fence's own position. A position of the source that happens to equal it remains undetected. Tagging positions with the cluster would close that, but released nodes compare them as numbers.
+For one ledger retention after a restore, a keyed request without an id passes no fence, and its error asks for an id. The first version accepted the fence's own position, which a position of the source can equal. Tagging positions with the cluster would spare the id, but released nodes compare them as numbers.
 
 Both changes only turn an answer into an uncertain one, so they weaken neither R8 nor R10.
 
@@ -22,7 +22,7 @@ Both changes only turn an answer into an uncertain one, so they weaken neither R
 
 `RestoredOutcomeTest`. Two cases failed before, and the one with six minutes is expected to fail.
 
-`RestoredFenceTest` shows the equal position, and is expected to fail too.
+`RestoredFenceTest` shows the equal position, and failed before.
 
 ## Cost
 

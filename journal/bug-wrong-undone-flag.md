@@ -24,12 +24,16 @@ Recording truncations, as suggested, would still report the commit as undone whe
 
 The first version let no truncation undo a commit that added no blocks at all. The independent checker of histories flagged that change from 0.3.0, which
 the bug did not require, so such commits keep the earlier answer. That checker still flags a commit that only removed blocks from the truncated table, and added its rows
-to another (5 of 147,292 calls). Those rows are present, so `undone` would advise doubling them. With its rule limited to the tables that got blocks, it finds no violation.
+to another (5 of 147,292 calls). Those rows are present, so `undone` would advise doubling them. With its rule limited to the tables that got blocks, it found no violation.
+
+That was a narrower promise, and the advice was the real fault: it also doubled rows if one of two tables that got blocks was truncated. Now a table records the version of its last truncation,
+and an outcome the tables that lost blocks, so such a commit is undone. The command and the manual say to apply only what is missing. A table whose metadata alone changed, in a commit with
+blocks for others, still does not count.
 
 ## Tests
 
-`ReplayScenarioTest`, and the new `UndoneCheck` in the simulation.
+`ReplayScenarioTest`, `UndoneCommitsTest`, and the new `UndoneCheck` in the simulation.
 
 ## Cost
 
-New fields `ChangedTables.has_added_blocks`, `TransactionEntry.changed_tables` and `created_version` of a table.
+New fields `has_added_blocks` and `has_removed_blocks` of `ChangedTables`, `TransactionEntry.changed_tables`, and `created_version` and `truncated_version` of a table.
