@@ -86,6 +86,22 @@ class ReplacedClusterTest implements Scenario {
     }
 
     @Test
+    void clientWithClusterIdReadsNothingFromOtherClusterThatIgnoresReceiver() {
+        RunningNode staging = startCluster("b", "staging");
+        fixture.testbed
+                .network()
+                .addListener(
+                        fixture.testbed.startProcess("a"),
+                        request -> staging.node()
+                                .handle(request.toBuilder().clearReceiver().build()));
+        VarveClient client =
+                fixture.newClientBuilder("a:7400").clusterId("0123456789abcdef").build();
+
+        assertThat(fixture.awaitFailure(client.getDatabase("tenant0").getSnapshotAsync()))
+                .hasMessageContaining("another cluster");
+    }
+
+    @Test
     void serverWithDiskFromBeforeNodeStartConfirmsNoWrite() {
         ObjectStore server = fixture.getStore("production").getObjects();
         ObjectStore store = new PartitionedObjectStore(List.of(server));

@@ -24,6 +24,10 @@ final class ClusterBinding {
         expectedIdentity = NodeIdentity.newBuilder().setClusterId(clusterId).build();
     }
 
+    boolean expectsCluster() {
+        return !expectedIdentity.getClusterId().isEmpty();
+    }
+
     boolean isBound() {
         return identity != null;
     }

@@ -171,8 +171,7 @@ public final class Router {
     public CompletableFuture<Response> send(
             Selection selection, Request request, long timeoutNanos, Consumer<Response> handler) {
         NodeState node = selection.node();
-        if (verifiesIdentity() && !binding.isBound() && Requests.getKind(request) == Requests.Kind.MUTATION) {
-            // Otherwise the client could not tell in which cluster an unanswered attempt ran.
+        if (verifiesIdentity() && needsStatusFirst(request, node)) {
             return send(
                     selection,
                     STATUS_REQUEST,
@@ -226,6 +225,16 @@ public final class Router {
             }
         });
         return call;
+    }
+
+    private boolean needsStatusFirst(Request request, NodeState node) {
+        Requests.Kind kind = Requests.getKind(request);
+        if (kind == Requests.Kind.MUTATION) {
+            // Otherwise the client could not tell in which cluster an unanswered attempt ran.
+            return !binding.isBound();
+        }
+        // A node of release 0.3.0 names its cluster only in its status.
+        return kind == Requests.Kind.READ && !hasConnected && binding.expectsCluster() && node != fallbackNode;
     }
 
     /** A handler in this process has no address that another could take. */
