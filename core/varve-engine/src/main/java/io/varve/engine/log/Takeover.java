@@ -3,6 +3,7 @@ package io.varve.engine.log;
 import io.varve.engine.format.LegacyPosition;
 import io.varve.engine.format.LogExtent;
 import io.varve.engine.format.LogSection;
+import io.varve.engine.state.ShardCounter;
 import io.varve.engine.store.Priority;
 import io.varve.engine.stream.StreamWriter;
 import io.varve.engine.stream.Streams;
@@ -98,7 +99,7 @@ public final class Takeover {
         boolean isNearEnd = replica.isNearEnd();
         CompletableFuture<Long> sealing = walker.callReader(extent, reader -> reader.sealStream(nextSlot, isNearEnd));
         // The records are applied while the seals are in flight.
-        replica.getIndex();
+        replica.getIndex().read(ShardCounter.CLOCK::get);
         // S16: a standby has not read the root, and its swap would succeed on an old copy of the one that it knows.
         CompletableFuture<Void> rootCheck = RevisionRecord.readRecord(log, Priority.FOREGROUND)
                 .thenCompose(record -> record.revision() > tail.getRoot().revision()
@@ -125,7 +126,10 @@ public final class Takeover {
                             epoch -> publishEpoch(epoch, endSlot),
                             task -> log.store().getEventLoop().schedule(MEMORY_POLL_NANOS, task));
         }
-        return streams.openWriter()
+        // A leader cannot start without its clock. Its epoch would never get a checkpoint, so the stream would never be
+        // trimmed.
+        return replica.readState(ShardCounter.CLOCK::get)
+                .thenCompose(ignored -> streams.openWriter())
                 .whenCompleteAsync((writer, error) -> {}, log.store().getEventLoop())
                 .thenCompose(writer -> {
                     Root root = tail.getRoot();

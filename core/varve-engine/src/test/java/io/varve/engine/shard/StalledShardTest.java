@@ -1,0 +1,100 @@
+package io.varve.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.engine.stream.StreamLayout;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.GetErasure;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Response;
+import io.varve.storage.ListPage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a shard that writes no checkpoint does to the other shards of its node. */
+class StalledShardTest {
+    private static final int HEALTHY_SHARD = 1;
+
+    private final ManyShardFixture fixture = new ManyShardFixture();
+    private ManyShardFixture.TestNode node = fixture.startNode(Long.MAX_VALUE);
+
+    StalledShardTest() {
+        node.leadShardsAndCreateDatabases();
+    }
+
+    @Test
+    void takeoversOfDamagedShardDoNotStopTheTrimmingOfTheCandidate() {
+        fixture.environment.runFor(Duration.ofMinutes(3));
+        node.connection.holdRequests(".*");
+        node = fixture.startNode(Long.MAX_VALUE);
+        fixture.environment.await(node.connection.delete(listKeys("shards/2/index/")));
+        fixture.environment.await(node.shards.get(HEALTHY_SHARD).takeOver(1));
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(
+                            () -> fixture.environment.await(node.shards.get(2).takeOver(Long.MAX_VALUE)))
+                    .hasMessageContaining("shards/2/index/");
+        }
+        fixture.environment.runFor(Duration.ofSeconds(1));
+        List<String> earlierKeys = listKeys(StreamLayout.SLOT_PREFIX);
+        execute(Request.newBuilder().setCommit(Commit.newBuilder().setMessage("later")));
+        List<String> commitKeys = new ArrayList<>(listKeys(StreamLayout.SLOT_PREFIX));
+        commitKeys.removeAll(earlierKeys);
+        fixture.environment.runFor(Duration.ofMinutes(2));
+
+        assertThat(commitKeys).isNotEmpty().noneMatch(listKeys(StreamLayout.SLOT_PREFIX)::contains);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Segments are deleted only below the first section that no checkpoint covers",
+            withExceptions = AssertionError.class)
+    void erasureEndsWhileAnotherShardCannotCheckpoint() {
+        dropBesideStalledShard();
+
+        assertThat(isErasurePending()).isFalse();
+    }
+
+    @Test
+    void erasureEndsOnceTheOtherShardHasItsCheckpoint() {
+        dropBesideStalledShard();
+        node.connection.releaseRequests();
+        fixture.environment.runFor(Duration.ofMinutes(10));
+
+        assertThat(isErasurePending()).isFalse();
+    }
+
+    private void dropBesideStalledShard() {
+        node.connection.holdRequests("put shards/2/index/.*");
+        execute(Request.newBuilder().setDropDatabase(DropDatabase.getDefaultInstance()));
+        fixture.environment.runFor(Duration.ofMinutes(10));
+    }
+
+    private boolean isErasurePending() {
+        return execute(Request.newBuilder().setGetErasure(GetErasure.getDefaultInstance()))
+                .getErasure()
+                .hasPendingPosition();
+    }
+
+    private List<String> listKeys(String prefix) {
+        return fixture.environment.await(node.connection.list(prefix, null)).entries().stream()
+                .map(ListPage.Entry::key)
+                .toList();
+    }
+
+    private Response execute(Request.Builder request) {
+        RequestId id = RequestId.generate(fixture.environment.currentTimeMillis(), fixture.environment.getRandom());
+        Response response = fixture.environment.await(node.shards
+                .get(HEALTHY_SHARD)
+                .executeAsLeader(request.setDatabase(ShardFixture.DATABASE)
+                        .setRequestId(id.toString())
+                        .build()));
+        assertThat(response.hasFailure()).as("%s", response).isFalse();
+        return response;
+    }
+}
