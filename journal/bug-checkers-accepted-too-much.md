@@ -11,4 +11,5 @@ Found by an independent review of this release's changes to the checkers. Each e
 
 `AvailabilityCheckTest.findsUncertaintyWithoutCause` covers the first row. The others have no test of their own.
 
-Two exemptions remain wider than needed. The history does not record which commit was cancelled. `VersionLog` takes no identity from the receipt of a resume, even if its transaction has no key.
+Three were still too wide. The history now records which commit is cancelled, and only that one may be `ABORTED`. A drop's conflict needs a version that may be a creation during the call.
+`VersionLog` takes the identity from the receipt of a resume if its transaction began without a key. Each has a test in `TransactionCheckTest` or `OutcomeCheckTest` that failed before.

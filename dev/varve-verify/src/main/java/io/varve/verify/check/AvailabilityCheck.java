@@ -55,10 +55,9 @@ final class AvailabilityCheck {
                 && !context.hasMarkerBefore(Marker.Kind.READS_DAMAGED, call.completeNanos())) {
             context.reportViolation(UNEXPECTED_ERROR, "A call reported corruption, but no fault damaged a read", call);
         }
-        // The only cancellation that the workload records is that of a transaction's commit.
         boolean mayBeCancelled = call.hasError(FailureCode.ABORTED)
                 && call.call() instanceof ClientCall.CommitEdits commit
-                && !commit.transactionId().isEmpty();
+                && commit.isCancelled();
         if (mayBeCancelled || !FailureCodes.isUnavailability(call.result())) {
             return;
         }

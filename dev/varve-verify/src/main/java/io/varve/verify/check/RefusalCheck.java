@@ -46,6 +46,13 @@ final class RefusalCheck {
         }
     }
 
+    private boolean mayBeCreated(long minVersion, long maxVersion) {
+        return LongStream.rangeClosed(minVersion, maxVersion).anyMatch(version -> {
+            SentWrite writer = database.log().findWriter(version);
+            return writer == null || writer.write instanceof ClientCall.Create;
+        });
+    }
+
     private boolean isJustified(SentWrite sent, Thrown refusal, long endNanos) {
         Timeline timeline = database.timeline();
         DatabaseModel model = database.model();
@@ -66,6 +73,7 @@ final class RefusalCheck {
                         && currentVersion <= maxVersion
                         && (sent.write instanceof ClientCall.Drop
                                 ? timeline.mayBeAbsent(sent.getFirstInvokeNanos(), endNanos)
+                                        && mayBeCreated(minVersion, currentVersion)
                                 : sent.write instanceof CommitEdits commit
                                         && model.mayConflict(commit, currentVersion));
             case TABLE_NOT_FOUND, BLOCK_NOT_FOUND ->

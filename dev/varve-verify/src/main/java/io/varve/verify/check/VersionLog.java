@@ -17,11 +17,13 @@ import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.ClientCall.Write;
 import io.varve.verify.history.RecordedCall;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +38,13 @@ final class VersionLog {
     /** The begin or resume call that named the key of each transaction owner's run. */
     final Map<String, RecordedCall> runStartsByOwner = new HashMap<>();
 
+    private final Set<String> unkeyedTransactionIds = new HashSet<>();
     private final RunContext context;
 
     VersionLog(RunContext context, List<RecordedCall> calls) {
         this.context = context;
         calls.forEach(this::addWrite);
+        calls.forEach(this::addUnkeyedBegin);
         for (RecordedCall call : calls) {
             Receipt receipt = call.findReceipt();
             if (receipt != null && !(call.call() instanceof ClientCall.Drop)) {
@@ -75,6 +79,15 @@ final class VersionLog {
         }
     }
 
+    private void addUnkeyedBegin(RecordedCall call) {
+        if (call.call() instanceof ClientCall.TransactionCall begin
+                && begin.step() == ClientCall.TransactionStep.BEGIN
+                && begin.key().isEmpty()
+                && call.result() instanceof CallResult.TransactionState state) {
+            unkeyedTransactionIds.add(state.id());
+        }
+    }
+
     private void addReceipt(RecordedCall call, Receipt receipt) {
         ObservedVersion version = addFacts(
                 call,
@@ -90,7 +103,7 @@ final class VersionLog {
         }
         // With both a key and a transaction, the receipt may belong to either.
         if (!call.hasError(FailureCode.REQUEST_ID_REUSED)
-                && !call.isResume()
+                && (!call.isResume() || unkeyedTransactionIds.contains(arguments.transactionId()))
                 && (arguments.key().isEmpty() || arguments.transactionId().isEmpty())) {
             addIdentity(versionsByKey, arguments.key(), version);
             addIdentity(versionsByTransaction, arguments.transactionId(), version);

@@ -66,6 +66,8 @@ public sealed interface ClientCall {
     /**
      * Commits {@code edits}, at most one for each table. They include a transaction's staged blocks. With {@code
      * jobArguments}, it is one attempt of a job that retries conflicts, and whose runs compute different edits.
+     *
+     * @param isCancelled whether the workload cancels the call
      */
     record CommitEdits(
             String label,
@@ -76,7 +78,8 @@ public sealed interface ClientCall {
             String transactionId,
             String owner,
             String jobArguments,
-            List<OffsetEdit> offsets)
+            List<OffsetEdit> offsets,
+            boolean isCancelled)
             implements Write {
         public CommitEdits(
                 String label,
@@ -86,7 +89,7 @@ public sealed interface ClientCall {
                 @Nullable Precondition precondition,
                 String transactionId,
                 String owner) {
-            this(label, requestId, key, edits, precondition, transactionId, owner, "", List.of());
+            this(label, requestId, key, edits, precondition, transactionId, owner, "", List.of(), false);
         }
     }
 

@@ -142,7 +142,8 @@ final class CommitPlan {
                 "",
                 "",
                 "",
-                List.copyOf(offsets));
+                List.copyOf(offsets),
+                /* isCancelled= */ false);
     }
 
     CommitBuilder copyTo(CommitBuilder builder) {

@@ -30,7 +30,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,7 +201,7 @@ final class StagedImport {
         List<ClientCall.TableEdit> drops = edits.stream()
                 .map(edit -> new ClientCall.TableEdit(edit.table(), edit.addedHashes(), List.of(), false, true))
                 .toList();
-        return commitEdits(edits, List.of(), null, tenant.worker::cancelSoon)
+        return commitEdits(edits, List.of(), null, /* isCancelled= */ true)
                 .thenCompose(result -> result.isPresent()
                         ? CompletableFuture.completedFuture(result)
                         : commitEdits(drops, List.of(), null));
@@ -242,14 +241,14 @@ final class StagedImport {
 
     private CompletableFuture<Optional<CommitResult>> commitEdits(
             List<ClientCall.TableEdit> edits, List<ClientCall.OffsetEdit> offsets, @Nullable Long expectedVersion) {
-        return commitEdits(edits, offsets, expectedVersion, UnaryOperator.identity());
+        return commitEdits(edits, offsets, expectedVersion, /* isCancelled= */ false);
     }
 
     private CompletableFuture<Optional<CommitResult>> commitEdits(
             List<ClientCall.TableEdit> edits,
             List<ClientCall.OffsetEdit> offsets,
             @Nullable Long expectedVersion,
-            UnaryOperator<CompletableFuture<CommitResult>> canceller) {
+            boolean isCancelled) {
         String label = tenant.worker.generateLabel();
         CommitBuilder builder = transaction.newCommit().message(label);
         edits.forEach(edit -> CommitPlan.copyRewrite(edit, builder));
@@ -262,9 +261,17 @@ final class StagedImport {
         }
         return tenant.sendWrite(
                 new ClientCall.CommitEdits(
-                        label, "", key, edits, precondition, getId(), transaction.getOwner(), jobArguments, offsets),
-                () -> canceller
-                        .apply(builder.commitAsync())
+                        label,
+                        "",
+                        key,
+                        edits,
+                        precondition,
+                        getId(),
+                        transaction.getOwner(),
+                        jobArguments,
+                        offsets,
+                        isCancelled),
+                () -> (isCancelled ? tenant.worker.cancelSoon(builder.commitAsync()) : builder.commitAsync())
                         .whenComplete(
                                 (result, error) -> commitError = error == null ? null : Futures.unwrapCause(error)));
     }

@@ -59,6 +59,24 @@ class OutcomeCheckTest {
     }
 
     @Test
+    void findsConflictOfDropWithoutCreation() {
+        long call = history.invokeCall(new Drop(getId("late")));
+        history.addCall(new Drop(getId("drop")), new Receipt(1, 0, getId("drop"), false, 0, 0));
+        history.completeCall(call, newConflict(1));
+        history.addCreate(2);
+        assertThat(history.findViolations()).containsExactly(Violation.Kind.UNJUSTIFIED_REFUSAL);
+    }
+
+    @Test
+    void acceptsConflictOfDropAfterCreation() {
+        long call = history.invokeCall(new Drop(getId("late")));
+        history.addCall(new Drop(getId("drop")), new Receipt(1, 0, getId("drop"), false, 0, 0));
+        history.addCreate(2);
+        history.completeCall(call, newConflict(2));
+        assertThat(history.findViolations()).isEmpty();
+    }
+
+    @Test
     void detectsAbandonedDropOfLaterDatabase() {
         history.addCall(new Drop(getId("abandoned")), HistoryBuilder.newUncertainty(FailureCode.TIMEOUT));
         history.addCall(new Drop(getId("drop")), new Receipt(1, 0, getId("drop"), false, 0, 0));
@@ -173,7 +191,8 @@ class OutcomeCheckTest {
                         "",
                         "",
                         "",
-                        List.of(new OffsetEdit("offset", 0, 3))),
+                        List.of(new OffsetEdit("offset", 0, 3)),
+                        /* isCancelled= */ false),
                 newReceipt(2, "b", true));
         assertThat(history.findViolations()).containsExactly(WRONG_IDENTITY);
     }
@@ -272,7 +291,16 @@ class OutcomeCheckTest {
 
     private static CommitEdits newOffsetCommit(String label, long expectedValue) {
         return new CommitEdits(
-                label, "", "", newEdits(label), null, "", "", "", List.of(new OffsetEdit("offset", expectedValue, 0)));
+                label,
+                "",
+                "",
+                newEdits(label),
+                null,
+                "",
+                "",
+                "",
+                List.of(new OffsetEdit("offset", expectedValue, 0)),
+                /* isCancelled= */ false);
     }
 
     private static CommitEdits newMetadataCommit(String label, String expectedMetadata) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.TransactionInfo.State;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.verify.history.CallResult;
 import io.varve.verify.history.CallResult.Done;
 import io.varve.verify.history.CallResult.TransactionIds;
 import io.varve.verify.history.CallResult.TransactionState;
@@ -23,6 +24,8 @@ import io.varve.verify.history.Marker;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionCheckTest {
     private static final String ID = getId("transaction");
@@ -103,6 +106,30 @@ class TransactionCheckTest {
     void findsLeakedObject() {
         history.addAudit(List.of(), List.of("shards/0/data/1/x"));
         assertThat(history.findViolations()).containsExactly(LEAKED_OBJECT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsAbortedOnlyForCancelledCommit(boolean isCancelled) {
+        history.addCall(
+                new CommitEdits("b", "", "", newEdits("b"), null, ID, "owner", "", List.of(), isCancelled),
+                HistoryBuilder.newUncertainty(FailureCode.ABORTED));
+        assertThat(history.findViolations().contains(Violation.Kind.UNJUSTIFIED_UNCERTAIN))
+                .isEqualTo(!isCancelled);
+    }
+
+    @Test
+    void findsResumeWithoutKeyThatReportsAnotherCommit() {
+        history.addCommit(newTransactionCommit("b"));
+        history.addCall(
+                new TransactionCall(TransactionStep.RESUME, ID, "owner", ""),
+                new CallResult.Thrown(
+                        CallResult.ErrorClass.IDENTITY_REUSED,
+                        FailureCode.ALREADY_COMMITTED,
+                        "",
+                        null,
+                        HistoryBuilder.newReceipt(1, "a", true)));
+        assertThat(history.findViolations()).contains(Violation.Kind.DOUBLE_APPLY);
     }
 
     private void addStep(TransactionStep step, State state) {
