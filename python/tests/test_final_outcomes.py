@@ -86,6 +86,13 @@ async def run_with_timeout(function: Commit, timeout_form: str) -> None:
             await function()
 
 
+def wait_for_delivery(call: MutationCall[Any]) -> None:
+    """Blocks the event loop until `call` has scheduled its callbacks there."""
+    is_delivered = threading.Event()
+    Future.add_done_callback(call, lambda _: is_delivered.set())
+    is_delivered.wait()
+
+
 def advance_loop_time() -> None:
     loop = asyncio.get_running_loop()
     read_time = loop.time
@@ -135,9 +142,7 @@ def test_timeout_after_the_response_does_not_hide_it(
     async def expire_timeout() -> None:
         while not mutations:  # noqa: ASYNC110
             await asyncio.sleep(0)
-        is_delivered = threading.Event()
-        Future.add_done_callback(mutations[0], lambda _: is_delivered.set())
-        is_delivered.wait()
+        wait_for_delivery(mutations[0])
         for _ in range(iteration_count):
             await asyncio.sleep(0)
         advance_loop_time()
@@ -152,6 +157,21 @@ def test_timeout_after_the_response_does_not_hide_it(
     with (pytest.raises if has_pending_sibling else contextlib.suppress)(varve.UncertainOutcomeError):
         asyncio.run(run_with_timeout(run_form, timeout_form))
     assert mutations[0].exception() is None
+
+
+def test_timeout_in_the_turn_of_the_response_is_uncertain_after_a_cleanup(
+    successful_commit: Commit, mutations: list[MutationCall[Any]]
+) -> None:
+    def expire_timeout() -> None:
+        wait_for_delivery(mutations[0])
+        advance_loop_time()
+
+    async def run_commit() -> None:
+        asyncio.get_running_loop().call_soon(expire_timeout)
+        await commit_with_cleanup(successful_commit)
+
+    with pytest.raises(varve.UncertainOutcomeError):
+        asyncio.run(run_with_timeout(run_commit, "timeout"))
 
 
 @pytest.mark.parametrize("timeout_form", ["timeout", "wait_for"])

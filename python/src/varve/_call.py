@@ -148,6 +148,9 @@ class MutationCall(Call[_T]):
                     await self._await_completion(task)
             if isinstance(self.exception(), RejectedError):
                 raise
+            if self.exception() is None:
+                # The repeated cancellation can interrupt a cleanup, and so discard the result.
+                guard_timeouts(task, self._find_uncertain_error, is_indirect=True)
             # asyncio.timeout and wait_for would turn a CancelledError into a TimeoutError, which hides the outcome.
             repeat_cancellation(task, cancel_count)
         self._guard_result(task)
