@@ -12,7 +12,12 @@ Neither an id nor a log position names its cluster.
 
 ## Fix
 
-`resolve` of an unknown id is uncertain if the id's time is less than five minutes after the restore. A re-send still runs, once. A greater lead remains open. Ids are made without a cluster, so the only complete fix is the suggested refusal of ids from the future, which would stop every commit of a client with such a clock.
+`resolve` of an unknown id is uncertain if the id's time is less than five minutes after the restore. A re-send still runs, once.
+
+**A greater lead remains open.** An id is made without a cluster. One that the source committed after the backup, and one that a right clock issues after the restore, can be equal, and the restored
+cluster has the same state for both. So either the source refuses the first, or `resolve` never cancels the second. The refusal was built, for ids over five minutes ahead of all the leader's clocks.
+It stops every commit of such a client, and failed eight cases of `WrongClockTest`, `ClusterBackupTest` and `DatabaseBackupTest`, so it was removed. The other choice takes the final answer from every
+restored database for good. "Cancelled" is true of the restored data: the commit is absent, and will not apply.
 
 For one ledger retention after a restore, a keyed request without an id passes no fence, and its error asks for an id. The first version accepted the fence's own position, which a position of the source can equal. Tagging positions with the cluster would spare the id, but released nodes compare them as numbers.
 

@@ -11,6 +11,9 @@ and so stops the other. None of twenty runs committed in virtual time.
 
 A resolve is final: if it says cancelled, no run that has begun may commit. It cannot answer at once and also spare the other run.
 
+No implementation can pass the test and keep that promise. The first run began before a resolve, so it must not commit. If no run has committed, each later resolve must say cancelled, and the next
+run has begun by then, so it must not commit either. By induction, none does.
+
 ## Alternatives
 
 None of these was built.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands in their own processes, which get a signal or wait at a prompt while the database changes. */
 @Tag("slow")
@@ -67,6 +68,19 @@ class InterruptedCommandTest extends TableCommandTestBase {
                         .get("outcome")
                         .textValue())
                 .isEqualTo("cancelled");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The end of a pipe does not show why its producer ended",
+            withExceptions = AssertionError.class)
+    void signalThatReachesOnlyTheProducerCommitsNothing() throws Exception {
+        Process pipeline = startProcess(
+                "sh",
+                "-c",
+                "sh -c 'printf half; kill $$' | " + formatCommand("commit " + database + " --table=raw --add=-"));
+
+        assertThat(pipeline.waitFor()).isEqualTo(1);
     }
 
     @Test

@@ -1,0 +1,9 @@
+# Leads about outcomes that led to no fix
+
+| Lead | Tried | Result |
+|---|---|---|
+| A drop or an expiry has another digest on a leader of 0.3.0 | Sent both with `max_horizon` and `run_start` to a node of 0.3.0, and again to a node of 0.4.0 on its store | Both replayed. Release 0.3.0 discards unknown fields when it parses a request |
+| A new cluster answers `LEDGER_EXPIRED` to an HTTP caller whose clock is behind | Read the check. An independent review had seen it on real processes | The request equals a re-send to an earlier cluster at that address, so running it could apply it twice. It lasts for the clock's lag, and the guarantees allow it. The error now names the clock |
+| A fence of a leader of 0.3.0 has no time | Read the check | True, and nothing recorded that time. Such a fence stops runs by position, as in 0.3.0. The changelog says that the wider resolve needs upgraded nodes |
+| A tag that is deleted during an expiry's prompt lets it remove more than it counted | Read `Expiry` and `Tags` | The horizon is still the prompt's. The same version expires if the deletion comes just after the expiry, so the deletion removes it |
+| A former owner's commit is a plain error after its successor has committed | Not run | That call had no effect, as its finder says |
