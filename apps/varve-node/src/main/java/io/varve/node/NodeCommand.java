@@ -190,9 +190,10 @@ public final class NodeCommand implements Callable<Integer> {
                     store, NodeAddresses.resolve(listen, httpListen, advertise), security.buildConfig(), options);
             Runnable shutdown = () -> {
                 server.close();
-                store.close();
                 // The JVM halts when this hook returns.
                 log.close();
+                // This deletes the node's markers (R30).
+                store.close();
                 stopped.countDown();
             };
             Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "varve-shutdown"));

@@ -105,7 +105,7 @@ record RuleMutation(String rule, String description, String sourceFile, String a
     /** Shares the classes that no mutation affects, so that the JIT compiles them only once. */
     private static final class LibraryLoader extends ClassLoader {
         private static final Pattern RELOADED_CLASS =
-                Pattern.compile("io\\.varve\\.(?!protocol\\.|storage\\.|engine\\.format\\.).*");
+                Pattern.compile("io\\.varve\\.(?!protocol\\.|engine\\.format\\.).*");
 
         @Override
         protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
