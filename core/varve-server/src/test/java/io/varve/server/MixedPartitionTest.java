@@ -4,31 +4,61 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.shard.Shard;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One peer of a node resets its connections, and the other drops its messages. In virtual time. */
 class MixedPartitionTest {
-    @Test
-    @ExpectedToFail(
-            value = "The silent peer counts as a late witness of an exit",
-            withExceptions = AssertionError.class)
-    void isolatedNodeTakesNoShard() {
-        VirtualCluster cluster = VirtualCluster.startBalanced(1, 3, 15);
-        VirtualProcess isolated = cluster.getProcess(0);
+    /** A firewall that rejects only incoming packets is silent in the other direction, so {@code isSymmetric} is false. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 3, true",
+        "2, 3, true",
+        "3, 3, true",
+        "1, 3, false",
+        "2, 3, false",
+        "3, 3, false",
+        "1, 5, true",
+        "1, 5, false"
+    })
+    void isolatedNodesTakeNoShard(long seed, int nodeCount, boolean isSymmetric) {
+        VirtualCluster cluster = VirtualCluster.startBalanced(seed, nodeCount, 15);
+        VirtualProcess[] isolated =
+                IntStream.range(0, nodeCount / 2).mapToObj(cluster::getProcess).toArray(VirtualProcess[]::new);
         Set<Shard> initialShards = FailureDetectionTest.findLedShards(isolated);
-        Set<String> resetLink = Set.of(isolated.address, cluster.getProcess(1).address);
-        Set<String> droppedLink = Set.of(isolated.address, cluster.getProcess(2).address);
+        List<String> addresses =
+                Stream.of(isolated).map(process -> process.address).toList();
+        String rejecting = cluster.getProcess(nodeCount / 2).address;
 
-        cluster.resetsMessage = (from, to) -> resetLink.contains(from) && resetLink.contains(to);
-        cluster.dropsMessage = (from, to) -> droppedLink.contains(from) && droppedLink.contains(to);
+        cluster.resetsMessage = (from, to) -> (addresses.contains(from) && to.equals(rejecting))
+                || (isSymmetric && from.equals(rejecting) && addresses.contains(to));
+        cluster.dropsMessage = (from, to) ->
+                addresses.contains(from) != addresses.contains(to) && !cluster.resetsMessage.test(from, to);
 
         for (int step = 0; step < 1500; step++) {
             cluster.environment.runFor(Duration.ofMillis(10));
             assertThat(FailureDetectionTest.findLedShards(isolated))
-                    .as("shards of the isolated node at step %d", step)
+                    .as("shards of the isolated nodes at step %d", step)
                     .isSubsetOf(initialShards);
         }
+        cluster.awaitBalance(Duration.ofMillis(1), isolated);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void standbyReplacesKilledLeaderWhileTheWitnessIsPaused(long seed) {
+        VirtualCluster cluster = VirtualCluster.startBalanced(seed, 3, 15);
+        int initialCount = cluster.countLedShards(0);
+
+        cluster.getProcess(2).pause();
+        cluster.getProcess(1).kill();
+        cluster.environment.runFor(Duration.ofMillis(800));
+
+        assertThat(cluster.countLedShards(0)).isGreaterThan(initialCount);
     }
 }

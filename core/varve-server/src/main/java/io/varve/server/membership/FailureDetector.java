@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Probes a small set of nodes and records which of them this node suspects. Confined to the control loop. */
@@ -26,6 +27,9 @@ final class FailureDetector {
     private static final long PAUSE_THRESHOLD_MILLIS = 150;
     private static final long MAX_OVERDUE_THRESHOLD_MILLIS = 100;
     private static final int WITNESS_COUNT = 3;
+
+    /** With more members, one late witness of an exit leaves a majority, so no {@link ExitCheck} is needed. */
+    private static final int MAX_EXIT_CHECK_MEMBER_COUNT = 3;
 
     /** A node that has answered late is short of CPU time or has a lossy link, so its timeout grows by this multiple of the delay. */
     private static final int LATENESS_FACTOR = 8;
@@ -58,6 +62,7 @@ final class FailureDetector {
 
     private final ControlLoop loop;
     private final ClusterView view;
+    private final ExitCheck exitCheck;
     private final long timeoutMillis;
     private final Runnable suspicionListener;
     private final Map<String, Target> targets = new TreeMap<>();
@@ -75,10 +80,11 @@ final class FailureDetector {
     private long lastTickMillis;
     private long lastResumeMillis;
 
-    FailureDetector(ControlLoop loop, ClusterView view, long timeoutMillis, Runnable suspicionListener) {
-
+    FailureDetector(
+            ControlLoop loop, ClusterView view, ExitCheck exitCheck, long timeoutMillis, Runnable suspicionListener) {
         this.loop = loop;
         this.view = view;
+        this.exitCheck = exitCheck;
         this.timeoutMillis = timeoutMillis;
         this.suspicionListener = suspicionListener;
     }
@@ -121,6 +127,9 @@ final class FailureDetector {
         if (isProbeNeeded && nowMillis - lastProbeMillis >= thresholdMillis) {
             lastProbeMillis = nowMillis;
             probeTargets();
+        }
+        if (overdueMillisById.values().stream().anyMatch(millis -> millis < 2 * timeoutMillis) && needsExitCheck()) {
+            exitCheck.publishLiveness();
         }
     }
 
@@ -188,13 +197,19 @@ final class FailureDetector {
                         .count();
     }
 
-    /** One member that is merely late must not delay the takeover from a killed leader. */
+    private boolean needsExitCheck() {
+        return Stream.concat(view.getLiveMembers().stream().map(Member::getNode), view.getUnreachableNodes().stream())
+                        .filter(node -> !exitedIds.contains(node.getId()))
+                        .count()
+                <= MAX_EXIT_CHECK_MEMBER_COUNT;
+    }
+
+    /** One member that is merely late must not prevent the takeover from a killed leader. */
     private boolean hasLateWitness(long sinceMillis) {
         return targets.values().stream()
                 .anyMatch(target -> target.isLive()
                         && target.hasAnswered()
                         && !target.isDisconnected()
-                        && target.suspicion == null
                         && target.answeredStartMillis < sinceMillis);
     }
 
@@ -270,6 +285,11 @@ final class FailureDetector {
 
         /** When a connection first failed after the last answer. */
         long disconnectMillis = Long.MAX_VALUE;
+
+        /** The values of {@link #disconnectMillis} for which an {@link ExitCheck} has started, and has shown an exit. */
+        long checkedDisconnectMillis = Long.MIN_VALUE;
+
+        long exitDisconnectMillis = Long.MIN_VALUE;
 
         long lastActivityMillis = Long.MIN_VALUE;
 
@@ -391,19 +411,44 @@ final class FailureDetector {
                 recordContact(startMillis);
                 recordAnswer(result == ProbeRound.Result.ANSWERED);
             } else if (startMillis >= lastResumeMillis) {
-                suspicion = createSuspicion(result, startMillis);
-                if (member != null && (suspicion.hasExited() || (suspicion.majorityMargin() >= 0 && !isActive()))) {
-                    view.mergeMember(member.toBuilder()
-                            .setState(Member.State.UNREACHABLE)
-                            .build());
-                }
-                suspicionListener.run();
+                raiseSuspicion(result, startMillis, member);
+                startExitCheckIfNeeded(member);
             }
             if (isHighPriority() && result == ProbeRound.Result.ANSWERED) {
                 startRound(rate == ProbeRate.STANDBY ? STANDBY_HOLD_MILLIS : CANDIDATE_HOLD_MILLIS);
             } else {
                 pendingStep = loop.schedule(loop.addJitter(rate.intervalMillis), () -> startRound(0));
             }
+        }
+
+        void raiseSuspicion(ProbeRound.Result result, long startMillis, @Nullable Member member) {
+            suspicion = createSuspicion(result, startMillis);
+            if (member != null && (suspicion.hasExited() || (suspicion.majorityMargin() >= 0 && !isActive()))) {
+                view.mergeMember(
+                        member.toBuilder().setState(Member.State.UNREACHABLE).build());
+            }
+            suspicionListener.run();
+        }
+
+        void startExitCheckIfNeeded(@Nullable Member member) {
+            long sinceMillis = disconnectMillis;
+            if (suspicion == null
+                    || !suspicion.isClosed()
+                    || suspicion.hasExited()
+                    || checkedDisconnectMillis == sinceMillis
+                    || !needsExitCheck()) {
+                return;
+            }
+            checkedDisconnectMillis = sinceMillis;
+            exitCheck.checkNode(node.getId(), () -> {
+                exitDisconnectMillis = sinceMillis;
+                if (disconnectMillis == sinceMillis
+                        && suspicion != null
+                        && suspicion.isClosed()
+                        && !suspicion.hasExited()) {
+                    raiseSuspicion(ProbeRound.Result.CLOSED, suspicion.startMillis(), member);
+                }
+            });
         }
 
         Suspicion createSuspicion(ProbeRound.Result result, long startMillis) {
@@ -418,10 +463,8 @@ final class FailureDetector {
             // A round with a closed connection is too short for other nodes to answer within it.
             long sinceMillis = result == ProbeRound.Result.CLOSED ? disconnectMillis : startMillis;
             long margin = result == ProbeRound.Result.UNCONFIRMED ? -1 : estimateMajorityMargin(sinceMillis);
-            boolean hasMajority = margin >= 0
-                    || (margin == -1
-                            && loop.getUptimeMillis() - sinceMillis >= timeoutMillis / 10
-                            && hasLateWitness(sinceMillis));
+            boolean hasMajority =
+                    margin >= 0 || (margin == -1 && exitDisconnectMillis == sinceMillis && hasLateWitness(sinceMillis));
             if (isClosed && margin > 0) {
                 exitedIds.add(node.getId());
             }

@@ -44,7 +44,8 @@ public final class Membership {
         heartbeat = new Heartbeat(loop, view, store);
         directory = new NodeDirectory(loop, view, store, heartbeat);
 
-        detector = new FailureDetector(loop, view, failureTimeout.toMillis(), suspicionListener);
+        detector = new FailureDetector(
+                loop, view, new ExitCheck(loop, store, heartbeat), failureTimeout.toMillis(), suspicionListener);
     }
 
     /** Writes the node record before listing the others, so that of two starting nodes at least one finds the other. */
