@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +111,7 @@ public final class Coordinator {
         view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
         reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, warmUp);
-        reports = new NodeReports(loop);
+        reports = new NodeReports(loop, timedStore.getKeyMonitor());
         evictor = new Evictor(loop, view, membership.getHeartbeat(), reports);
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
@@ -242,7 +243,9 @@ public final class Coordinator {
         if (placement.isInLeaderSet(nodeId)) {
             evictor.evictImpairedNode(placement);
         }
-        evictor.evictOutlier(placement, id -> rank == 0 || placement.getPlannerRank(id) == 0);
+        Predicate<String> isJudged = id -> rank == 0 || placement.getPlannerRank(id) == 0;
+        evictor.evictOutlier(placement, isJudged);
+        evictor.evictNodesWithPartialStoreLoss(placement, isJudged);
         long nowMillis = loop.getUptimeMillis();
         lastCompleteMillis = placement.hasLeaderOutsideSet() ? lastCompleteMillis : nowMillis;
         // Until a failover has ended, the weights do not show where shards are missing.
@@ -258,7 +261,7 @@ public final class Coordinator {
     /** A slow leader is better than none, so an eviction also ends when no other node can lead. */
     private void updateEviction() {
         if (!isEvicted && view.isEvicted(nodeId)) {
-            LOGGER.warn("This node was evicted, because it is much slower than its peers or cannot write to the store");
+            LOGGER.warn("This node was evicted, because it is much slower than its peers or cannot use the store");
             exclusion.recordFailure();
         } else if (isEvicted
                 && (exclusion.hasElapsed()

@@ -36,6 +36,9 @@ final class Evictor {
     /** A slower check of the store counts as an outage. */
     private static final long MAX_CHECK_MILLIS = 2000;
 
+    /** Outlasts the difference between the nodes' recoveries from a common outage. */
+    private static final long MAX_PARTIAL_STORE_LOSS_MILLIS = 10_000;
+
     private record Deferral(BooleanSupplier isStillDue, long durationMillis) {}
 
     private final ControlLoop loop;
@@ -68,6 +71,18 @@ final class Evictor {
             long startMillis = impairmentStartMillis.computeIfAbsent(id, ignored -> nowMillis);
             if (hasRoom(placement, ids.size()) || nowMillis - startMillis >= MAX_IMPAIRMENT_MILLIS) {
                 evictAfterStoreCheck(id, "it cannot write to the store", () -> view.isStoreImpaired(id));
+            }
+        }
+    }
+
+    /** Evicts the leaders that pass {@code isJudged}, and have long failed to read a key that this node reads. */
+    void evictNodesWithPartialStoreLoss(Placement placement, Predicate<String> isJudged) {
+        for (NodeReports.Entry entry : reports.getEntries()) {
+            String id = entry.node.getId();
+            if (entry.partialStoreLossMillis >= MAX_PARTIAL_STORE_LOSS_MILLIS
+                    && placement.getNodeWeight(id) > 0
+                    && isJudged.test(id)) {
+                evictNode(id, "it cannot read '" + entry.getUnreadableKey() + "' from the store");
             }
         }
     }

@@ -95,6 +95,7 @@ final class NodeReporter {
                 .setStoreWriteMs(store.getMedianMillis())
                 .setWriting(store.isBusy())
                 .setExcessLogStallMs(Ints.saturatedCast(Math.max(0, logStallMillis - MAX_HEALTHY_STALL_MILLIS)))
+                .setUnreadableKey(store.getKeyMonitor().getUnreadableKey())
                 .setWarm(isWarm)
                 .setSlowed(recentRate < MAX_SLOWED_SHARE * usualRate)
                 .build();

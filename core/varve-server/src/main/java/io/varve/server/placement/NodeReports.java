@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeReports {
     private static final long POLL_INTERVAL_MILLIS = 150;
     private static final long MAX_AGE_MILLIS = 2000;
+    private static final long KEY_PROBE_INTERVAL_MILLIS = 1000;
     /** On its shard, on the writer of the log, and on its shard again. */
     private static final int WAITS_PER_COMMIT = 3;
 
@@ -39,11 +40,18 @@ final class NodeReports {
         /** As an outlier that is not merely overloaded by its load. The rate of a saturated node can fall briefly. */
         long degradedMillis;
 
+        /** While it cannot read a key that this node can. */
+        long partialStoreLossMillis;
+
         private NodeReport report = NodeReport.getDefaultInstance();
         private long roundTripMillis;
         private long sendMillis = -POLL_INTERVAL_MILLIS;
         private long replyMillis = -MAX_AGE_MILLIS;
         private boolean isPending;
+        private boolean isProbing;
+
+        /** The unreadable key of its report, if this node's last probe of that succeeded. */
+        private @Nullable String readableKey;
 
         private Entry(NodeDescriptor node) {
             this.node = node;
@@ -88,8 +96,24 @@ final class NodeReports {
                     report = response.getPeer().getReport();
                     replyMillis = loop.getUptimeMillis();
                     roundTripMillis = replyMillis - sendMillis;
+                    probeUnreadableKey();
                 }
             });
+        }
+
+        String getUnreadableKey() {
+            return report.getUnreadableKey();
+        }
+
+        private void probeUnreadableKey() {
+            String key = getUnreadableKey();
+            if (!key.isEmpty() && !isProbing) {
+                isProbing = true;
+                keyMonitor.probeKey(key).thenAccept(isReadable -> {
+                    readableKey = isReadable ? key : null;
+                    loop.schedule(KEY_PROBE_INTERVAL_MILLIS, () -> isProbing = false);
+                });
+            }
         }
 
         private void classifyNode(long elapsedMillis, long medianWaitNanos) {
@@ -97,10 +121,12 @@ final class NodeReports {
             long delayMillis = getDelayMillis() - (report.getWriting() ? 0 : report.getStoreWriteMs());
             boolean isOutlier = isCurrent() && exceedsPeers(delayMillis, Entry::getDelayMillis);
             boolean isOverloaded = isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS;
+            boolean hasPartialStoreLoss = isCurrent() && getUnreadableKey().equals(readableKey);
             // On hosts that other programs keep busy, even idle nodes wait.
             boolean isCalm = isCurrent()
                     && report.getWarm()
                     && !isOutlier
+                    && !hasPartialStoreLoss
                     && !isOverloaded
                     && getWaitNanos() <= Math.max(ThreadPressure.LOW_NANOS, medianWaitNanos / 2);
             outlierMillis = isOutlier ? outlierMillis + elapsedMillis : 0;
@@ -109,16 +135,19 @@ final class NodeReports {
             boolean isSaturated = isOverloaded
                     || (saturatedMillis > 0 && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS / 2);
             saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
+            partialStoreLossMillis = hasPartialStoreLoss ? partialStoreLossMillis + elapsedMillis : 0;
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
         }
     }
 
     private final ControlLoop loop;
+    private final UnreadableKeyMonitor keyMonitor;
     private final Map<String, Entry> entries = new TreeMap<>();
     private long lastUpdateMillis;
 
-    NodeReports(ControlLoop loop) {
+    NodeReports(ControlLoop loop, UnreadableKeyMonitor keyMonitor) {
         this.loop = loop;
+        this.keyMonitor = keyMonitor;
     }
 
     /** Polls the reporting nodes if that is due. Without {@code isNeeded}, it forgets all nodes. */

@@ -4,14 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.varve.engine.store.OvertakingDetector;
 import io.varve.server.membership.ControlLoop;
+import io.varve.storage.ByteRange;
 import io.varve.storage.ForwardingObjectStore;
+import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
+import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Measures a node's single store writes for its {@link NodeReporter}. */
+/** Measures a node's single store writes, and observes its failed requests, for its {@link NodeReporter}. */
 public final class TimedStore extends ForwardingObjectStore {
     /** A write of this size may take twice as long as an empty one. A node with large segments is not slow. */
     private static final long DOUBLING_BYTES = 1 << 20;
@@ -20,6 +25,7 @@ public final class TimedStore extends ForwardingObjectStore {
     private static final long BUSY_PERIOD_MILLIS = 2500;
 
     private final ControlLoop loop;
+    private final UnreadableKeyMonitor keyMonitor;
     private final OvertakingDetector overtaking = new OvertakingDetector(0);
 
     // Guarded by this.
@@ -32,6 +38,11 @@ public final class TimedStore extends ForwardingObjectStore {
     public TimedStore(ObjectStore store, ControlLoop loop) {
         super(store);
         this.loop = loop;
+        keyMonitor = new UnreadableKeyMonitor(store, loop);
+    }
+
+    UnreadableKeyMonitor getKeyMonitor() {
+        return keyMonitor;
     }
 
     /** Returns the median of the latest writes, which ignores single delays. */
@@ -66,17 +77,41 @@ public final class TimedStore extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
-        return timeWrite(bytes.remaining(), super.putIfAbsent(key, bytes));
+        return timeWrite(key, bytes.remaining(), super.putIfAbsent(key, bytes));
     }
 
     @Override
     public CompletableFuture<WriteResult> compareAndSwap(String key, String token, ByteBuffer bytes) {
-        return timeWrite(bytes.remaining(), super.compareAndSwap(key, token, bytes));
+        return timeWrite(key, bytes.remaining(), super.compareAndSwap(key, token, bytes));
     }
 
-    private CompletableFuture<WriteResult> timeWrite(int byteCount, CompletableFuture<WriteResult> write) {
+    @Override
+    public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        return observeRead(key, super.get(key, range));
+    }
+
+    @Override
+    public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+        return observeRead(prefix, super.list(prefix, continuation));
+    }
+
+    private <T> CompletableFuture<T> observeRead(String key, CompletableFuture<T> read) {
+        read.whenComplete((result, error) -> {
+            if (error != null) {
+                keyMonitor.recordFailure(key);
+            }
+        });
+        return read;
+    }
+
+    private CompletableFuture<WriteResult> timeWrite(String key, int byteCount, CompletableFuture<WriteResult> write) {
         long startMillis = loop.getUptimeMillis();
-        write.thenAccept(result -> addSample(startMillis, byteCount, result));
+        write.thenAccept(result -> {
+            addSample(startMillis, byteCount, result);
+            if (result instanceof WriteResult.Unknown) {
+                keyMonitor.recordFailure(key);
+            }
+        });
         return write;
     }
 }

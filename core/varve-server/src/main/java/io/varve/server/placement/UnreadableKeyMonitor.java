@@ -1,0 +1,69 @@
+package io.varve.server.placement;
+
+import io.varve.server.membership.ControlLoop;
+import io.varve.storage.ByteRange;
+import io.varve.storage.ObjectStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Finds a key that this node keeps failing to read. Its log and heartbeat may still work, as when it has lost one of the
+ * store's endpoints. A key that ends with a slash is a prefix to list. Thread-safe.
+ */
+final class UnreadableKeyMonitor {
+    private static final long PROBE_INTERVAL_MILLIS = 1000;
+    private static final long PROBE_TIMEOUT_MILLIS = 2000;
+
+    /** A key that no node can read must not hide other keys for longer. */
+    private static final long MAX_MONITOR_MILLIS = 60_000;
+
+    private final ObjectStore store;
+    private final ControlLoop loop;
+    private final AtomicBoolean isMonitoring = new AtomicBoolean();
+    private volatile String unreadableKey = "";
+
+    UnreadableKeyMonitor(ObjectStore store, ControlLoop loop) {
+        this.store = store;
+        this.loop = loop;
+    }
+
+    /** Returns a key whose request and every later probe have failed, or the empty string. */
+    String getUnreadableKey() {
+        return unreadableKey;
+    }
+
+    void recordFailure(String key) {
+        if (isMonitoring.compareAndSet(false, true)) {
+            scheduleProbe(key, loop.getUptimeMillis() + MAX_MONITOR_MILLIS);
+        }
+    }
+
+    /** Returns whether the store answers one request for {@code key} in time. The future completes on the control loop. */
+    CompletableFuture<Boolean> probeKey(String key) {
+        CompletableFuture<Boolean> isReadable = new CompletableFuture<>();
+        loop.schedule(PROBE_TIMEOUT_MILLIS, () -> isReadable.complete(false));
+        CompletableFuture.completedFuture(key)
+                .thenCompose(this::sendProbe)
+                .whenCompleteAsync((ignored, error) -> isReadable.complete(error == null), loop);
+        return isReadable;
+    }
+
+    private CompletableFuture<Void> sendProbe(String key) {
+        return CompletableFuture.allOf(
+                key.endsWith("/") ? store.list(key, null) : store.get(key, new ByteRange.Slice(0, 1)));
+    }
+
+    private void scheduleProbe(String key, long endMillis) {
+        loop.schedule(
+                PROBE_INTERVAL_MILLIS,
+                () -> probeKey(key).thenAccept(isReadable -> {
+                    if (isReadable || loop.getUptimeMillis() >= endMillis) {
+                        unreadableKey = "";
+                        isMonitoring.set(false);
+                    } else {
+                        unreadableKey = key;
+                        scheduleProbe(key, endMillis);
+                    }
+                }));
+    }
+}

@@ -1,0 +1,72 @@
+package io.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.KeyClass;
+import io.varve.simulator.Operation;
+import io.varve.testkit.SimulatedProcess;
+import io.varve.testkit.StoreRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node loses a part of the store, while its log and its heartbeat keep working. In virtual time. */
+@Tag("slow")
+class PartialStoreLossTest {
+    private static final int SHARD_COUNT = 6;
+
+    private final VirtualCluster cluster = VirtualCluster.startBalanced(1, 3, SHARD_COUNT);
+    private final VirtualLoad load = new VirtualLoad(cluster);
+
+    enum Loss {
+        ENDPOINT,
+        INDEX,
+        LISTINGS;
+
+        boolean matchesRequest(StoreRequest request) {
+            return switch (this) {
+                case ENDPOINT ->
+                    request.keyClass() != KeyClass.NODES && (request.key().hashCode() * 0x9E3779B9) >>> 30 == 0;
+                case INDEX -> request.keyClass() == KeyClass.INDEX;
+                case LISTINGS -> request.operation() == Operation.LIST;
+            };
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ENDPOINT, 0", "ENDPOINT, 1", "INDEX, 0", "INDEX, 1", "INDEX, 2", "LISTINGS, 0"})
+    void nodeThatAloneHasTheLossIsEvicted(Loss loss, int index) {
+        failRequests(request -> request.sender().equals(cluster.getProcess(index)) && loss.matchesRequest(request));
+
+        load.runFor(Duration.ofSeconds(45));
+
+        assertThat(cluster.countLedShards((index + 1) % 3) + cluster.countLedShards((index + 2) % 3))
+                .isEqualTo(SHARD_COUNT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INDEX", "LISTINGS"})
+    void commonLossMovesNoShardAlthoughOneNodeRecoversLater(Loss loss) {
+        long takeoverCount = cluster.countTakeovers();
+        Set<SimulatedProcess> affected = new HashSet<>(cluster.processes.values());
+        failRequests(request -> affected.contains(request.sender()) && loss.matchesRequest(request));
+
+        load.runFor(Duration.ofSeconds(45));
+        affected.retainAll(Set.of(cluster.getProcess(0)));
+        load.runFor(Duration.ofSeconds(5));
+        affected.clear();
+        load.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
+    }
+
+    private void failRequests(Predicate<StoreRequest> filter) {
+        cluster.testbed.store().getFaults().addRule(FaultKind.OUTAGE, request -> 0, filter);
+    }
+}
