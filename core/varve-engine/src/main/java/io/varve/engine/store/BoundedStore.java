@@ -7,8 +7,10 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /** Fails requests while too many are unanswered. No caller waits for a silent zone, so nothing else bounds its connections and buffers. */
@@ -18,7 +20,8 @@ final class BoundedStore extends ForwardingObjectStore {
     private static final String MESSAGE = "The zonal store has too many unanswered requests";
 
     private final Semaphore writePermits = new Semaphore(MAX_WRITE_COUNT);
-    private final Semaphore readPermits = new Semaphore(MAX_READ_COUNT);
+    /** By top-level directory, so that a burst of block reads cannot fail the marker reads that confirm the writer's segments. */
+    private final Map<String, Semaphore> readPermitsByDirectory = new ConcurrentHashMap<>();
 
     BoundedStore(ObjectStore store) {
         super(store);
@@ -26,6 +29,8 @@ final class BoundedStore extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+        Semaphore readPermits = readPermitsByDirectory.computeIfAbsent(
+                key.substring(0, key.indexOf('/') + 1), directory -> new Semaphore(MAX_READ_COUNT));
         return readPermits.tryAcquire()
                 ? super.get(key, range).whenComplete((result, error) -> readPermits.release())
                 : CompletableFuture.failedFuture(new StorageException(MESSAGE, null));
