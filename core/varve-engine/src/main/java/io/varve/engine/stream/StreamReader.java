@@ -219,7 +219,7 @@ public final class StreamReader {
         long startSlot = durableSlot;
         StoreClient listingStore = store.newChild(store.getEventLoop());
         CompletableFuture<TailListing> listing = listSegments(listingStore);
-        return (hasSeenTail ? probeNearbySlots(listing) : probeListedSlots(listing))
+        return (hasSeenTail ? probeNearbySlots(listing, isBusy ? BUSY_BATCH_SIZE : 2) : probeListedSlots(listing))
                 .thenCompose(gapSlot -> {
                     CompletableFuture<Boolean> isFilled = awaitSegmentOrListing(gapSlot, listing);
                     return refreshRecord().thenCompose(ignored -> {
@@ -326,12 +326,14 @@ public final class StreamReader {
         });
     }
 
-    private CompletableFuture<Long> probeNearbySlots(CompletableFuture<TailListing> listing) {
+    /** Each empty slot costs a read of all its keys (I4), so the batches grow in steps, and only until {@code listing} shows the tail. */
+    private CompletableFuture<Long> probeNearbySlots(CompletableFuture<TailListing> listing, int batchSize) {
         return visitBatch(
                 slots::probeSlot,
-                isBusy ? BUSY_BATCH_SIZE : 2,
-                () -> visitBatch(
-                        slots::probeSlot, BATCH_GROWTH_FACTOR * BUSY_BATCH_SIZE, () -> probeListedSlots(listing)));
+                listing.isDone() ? Math.min(batchSize, BUSY_BATCH_SIZE) : batchSize,
+                () -> batchSize > BUSY_BATCH_SIZE
+                        ? probeListedSlots(listing)
+                        : probeNearbySlots(listing, BATCH_GROWTH_FACTOR * batchSize));
     }
 
     /** Skips the slots that the record or {@code listing} shows to be durable. An ended stream needs no answer from its zones. */
@@ -365,10 +367,18 @@ public final class StreamReader {
         }
         CompletableFuture<TailListing> listing = listSegments(sealStore);
         return Slots.open(sealStore, streamId)
-                .sealSlots(durableSlot, visitor -> walkSlots(visitor, batchSize), listing)
+                .sealSlots(durableSlot, visitor -> sealBatches(visitor, batchSize), listing)
                 .thenCombine(listing, (sealSlot, ignored) -> sealSlot)
                 .thenCombine(loadRecord(), (sealSlot, ignored) -> sealSlot)
                 .thenCompose(sealSlot -> publishEnd(sealStore, sealSlot));
+    }
+
+    /** A standby often lags a little more than one batch, and a larger second batch would only seal dozens of empty slots. */
+    private CompletableFuture<Long> sealBatches(
+            LongFunction<CompletableFuture<Optional<SegmentFooter>>> sealer, int batchSize) {
+        return batchSize == SEAL_BATCH_SIZE
+                ? visitBatch(sealer, batchSize, () -> walkSlots(sealer, batchSize))
+                : walkSlots(sealer, batchSize);
     }
 
     /** S4: the swap proves that neither the trim position nor the durable slot was above {@code sealSlot}, so the seal replaced no segment. */
