@@ -24,11 +24,11 @@ Other random node ids then exposed an older fault in `PartitionTest`. A candidat
 
 `FailureDetectionTest`. All eight cases of refused connections and of a killed standby failed before.
 
-`MixedPartitionTest` shows the open case of one refusing and one silent peer, and is expected to fail.
+The case of one refusing and one silent peer was [fixed later](bug-mixed-partition.md).
 
 ## Cost
 
-If most nodes are killed at once, the others take over after about 4 s instead of at once, in virtual time. A node of three that one peer refuses while the other is silent can still take the first one's shards.
+If most nodes are killed at once, the others take over after about 4 s instead of at once, in virtual time.
 
 `bench disturbance` is worse than on 0.3.0. These runs had three nodes with two CPUs each and 500 commits a second, on a busy machine. No call failed in any.
 

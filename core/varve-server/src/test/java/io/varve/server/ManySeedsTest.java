@@ -1,39 +1,42 @@
 package io.varve.server;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Limits of the fault tests that some seeds miss (journal/bug-loosened-latency-tests.md). */
+/** Repeats fault tests whose limits once held only on their own seed (journal/bug-loosened-latency-tests.md). */
 @Tag("slow")
+@ParameterizedClass
+@MethodSource("listSeeds")
 class ManySeedsTest {
-    private static final int SEED_COUNT = 24;
+    private final int seed;
 
-    /** About one seed in a hundred misses the limit, which {@link OverloadTest} enforces on its own seed. */
-    @Test
-    void nearlyAllSeedsBoundLatencyOnSaturatedStoreLink() {
-        assertThat(IntStream.rangeClosed(1, SEED_COUNT)
-                        .mapToObj(seed -> catchThrowable(new OverloadTest(seed)::boundsLatencyOnSaturatedStoreLink))
-                        .filter(Objects::nonNull))
-                .hasSizeLessThanOrEqualTo(2)
-                .allMatch(AssertionError.class::isInstance);
+    ManySeedsTest(int seed) {
+        this.seed = seed;
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.rangeClosed(1, 24);
     }
 
     @Test
-    @ExpectedToFail(value = "The slowest commit can exceed its limit by a fifth", withExceptions = AssertionError.class)
-    void boundsLatencyOfColdRestarts() {
-        for (int seed = 1; seed <= SEED_COUNT; seed++) {
-            ColdRestartTest restart = new ColdRestartTest(seed);
-            restart.measureTaskRate();
-            restart.restartedNodeTakesShardsOnlyAsFastAsItCanServeThem();
-            ColdRestartTest failovers = new ColdRestartTest(seed);
-            failovers.measureTaskRate();
-            failovers.clusterRecoversFromFailoversThatOverloadTheSurvivors();
-        }
+    void boundsLatencyOnSaturatedStoreLink() {
+        new OverloadTest(seed).boundsLatencyOnSaturatedStoreLink();
+    }
+
+    @Test
+    void boundsLatencyOfColdRestart() {
+        ColdRestartTest test = new ColdRestartTest(seed);
+        test.measureTaskRate();
+        test.restartedNodeTakesShardsOnlyAsFastAsItCanServeThem();
+    }
+
+    @Test
+    void boundsLatencyOfFailoversThatOverloadTheSurvivors() {
+        ColdRestartTest test = new ColdRestartTest(seed);
+        test.measureTaskRate();
+        test.clusterRecoversFromFailoversThatOverloadTheSurvivors();
     }
 }
