@@ -24,6 +24,7 @@ Each node stores its URI under its store id. Asked for an unknown id, `StoreAlia
 Two ways to make the deletion of the first row safe were rejected by argument. Moving the segments aside defeats an erasure. A delay protects only an original that runs meanwhile, and delays erasures after each crash.
 For the third row, comparing modification times with the zones' would pass for every image, and so trade kept data for lost data.
 
-**Tests.** In `StoreUriTest` and `AmbiguousZoneOwnerTest`, three expected failures now pass, and the three rows remain as expected failures. Also `StoreIdentityTest.clientRefusesCopyAtPathOfOriginal` and two cases in `ZoneOwnershipTest`.
+**Tests.** In `StoreUriTest` and `AmbiguousZoneOwnerTest`, three expected failures now pass, and the three rows remain as expected failures. Also `StoreIdentityTest.clientRefusesCopyAtPathOfOriginal` and three cases in `ZoneOwnershipTest`.
+On real processes, the original kept 0 of 10 commits before the fix, and all with it.
 
 **Cost.** One field in `ZonesFooter`, the keys under `locations/`, and one read and one write at a node's start. After `cluster` is written again, as by a migration that keeps the URI, clients need a restart if all nodes have one. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** The body must also be text, which means that it has no byte below 9. Every trailer has such bytes. A partition marker is text, so it still needs another type.
 
-**Test.** `S3ResponseTest.readsAnObjectThatACopyToolHasTypedAsADocument`.
+**Test.** `S3ResponseTest.readsAnObjectThatACopyToolHasTypedAsADocument`, which failed without the fix.
 
 **Cost.** None for other types.

@@ -8,6 +8,6 @@
 
 **Fix.** It skips every response with a status of 1xx.
 
-**Test.** `S3ResponseTest.skipsAnInterimResponse`.
+**Test.** `S3ResponseTest.skipsAnInterimResponse`, which failed without the fix.
 
 **Cost.** None.

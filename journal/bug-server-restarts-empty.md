@@ -14,7 +14,7 @@ Only the start of a process verified the store. An empty server accepts every cr
 
 `VerifiedServer` withholds replies after a silence of 250 ms, until it has read the partition's marker or the `cluster` object again. The read runs beside the request. A busy process also checks each second, without waiting.
 
-A check for each write was rejected: one slow key would then stall every log of a busy cluster. A check for each connection misses a server behind a gateway. What remains is a switch with no silence, for up to a second, and a server that returns with an old copy of its disk. No reply identifies its server, so only a read beside each write could close that. The expected failure in `VerifiedServerTest` shows it.
+A check for each write was rejected: one slow key would then stall every log of a busy cluster. A check for each connection misses a server behind a gateway. What remains is a switch with no silence, for up to a second, and a server that returns with an old copy of its disk. No reply identifies its server, so only a read beside each write could close that. [A later fix](bug-server-switch.md) added such a read.
 
 ## Test
 

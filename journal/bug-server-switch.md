@@ -21,6 +21,16 @@ A gateway that alternates between two servers can send a write to one and its ch
 
 **Tests.** `SwitchedServerTest`: its three cases of an empty server failed without the fix, and that of an old disk waits for a marker, so it only timed out. It replaces the expected failure in `VerifiedServerTest`.
 `S3ResponseTest.leasedConnectionServesNoOtherRequest`, and a rule mutation.
+On real processes behind an HTTP gateway, a switch of 5 s to an empty server left all 162 commits unreadable before the fix, and an old disk got 41 acknowledged commits. With the fix, neither got any, and none was lost.
 
 **Cost.** Only for a node on S3 with an `endpoint`, which includes the simulator: one read after each write, listing and deletion, and one write, read and deletion a second for each server while it writes.
 A node that cannot read cannot commit. A node that is killed leaves its markers, of one byte each.
+
+One node at 50 commits a second on the `s3` profile, in three alternating runs of 10 s. The later build also has other fixes:
+
+| | Commit p50 | Commit p99 |
+|---|---|---|
+| Before | 43 to 44 ms | 63 to 71 ms |
+| After | 72 to 74 ms | 104 to 109 ms |
+
+With a sixth of all keys slow, in one run each on three nodes, the p99 rose from 338 to 556 ms, and the maximum from 794 to 928 ms. Throughput was not measured.
