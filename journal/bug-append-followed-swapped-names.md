@@ -15,6 +15,9 @@ Refusing whenever the remembered schema differs would fail those valid appends. 
 client that has sent nothing since sees the same messages in both orders, so only a clock can tell them apart, and a step of the leader's clock would then misplace
 values. With the refusal, a wrong clock gives either a refusal or the reading by the current names, which is right for a call that ran after the swap.
 
+**Mistake.** The first version also refused an append whose table had been replaced by one with the same names, which the model test found. A name now counts as taken only if
+the table still has the earlier column, renamed or dropped. The model accepts that refusal for the columns that it drops and adds again.
+
 **Limits.** A change within the latency of that read counts as earlier than the call, as it does for a write that reads the table first. So does a change
 that restores exactly the remembered schema, because the commit then has no conflict.
 

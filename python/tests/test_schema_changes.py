@@ -107,6 +107,23 @@ def test_follows_rename_before_first_read_of_schema(
     assert read_first_column(database) == [1] + [3] * row_count
 
 
+def test_refuses_running_append_to_column_that_was_added_again(
+    database: varve.Database, delay_append: AppendDelayer
+) -> None:
+    delay_append("send_attempt", ["drop-column b", "add-column b=BIGINT"])
+    with pytest.raises(varve.RejectedError, match="took the name 'b'"):
+        database.get_table("events").append({"b": [3]})
+
+
+def test_running_append_reaches_new_table_with_its_names(
+    cluster: LocalCluster, database: varve.Database, delay_append: AppendDelayer
+) -> None:
+    change_columns(cluster, database, SWAP[:1])
+    delay_append("send_attempt", ["drop", "create c=BIGINT"])
+    database.get_table("events").append({"c": [3]})
+    assert read_first_column(database) == [3]
+
+
 def test_append_after_swap_uses_new_names(cluster: LocalCluster, database: varve.Database) -> None:
     for _ in range(2):
         database.get_table("events").append({"a": [1], "b": [2]})

@@ -60,13 +60,13 @@ def convert_frame(frame: Frame) -> pa.Table | pa.RecordBatch:
 @functools.lru_cache(256)
 def read_column_widths(metadata: bytes) -> dict[str, int]:
     """Returns the size of a null by the lower-case name of each column, or nothing if `metadata` is no schema."""
-    return {field.name.lower(): estimate_null_bytes(field.type) for field in _read_fields(metadata)}
+    return {field.name.lower(): estimate_null_bytes(field.type) for field in _read_schema(metadata)}
 
 
 def read_decimal_scales(metadata: bytes) -> dict[str, set[tuple[bytes, ...]]]:
     """Returns, by the lower-case name of each column with decimals, the scales within each of its stored types."""
     scales: dict[str, set[tuple[bytes, ...]]] = {}
-    for field in _read_fields(metadata):
+    for field in _read_schema(metadata):
         for key, type_name in (field.metadata or {}).items():
             if key.startswith((b"varve.type", b"varve.stored_type.")) and (found := _DECIMAL_SCALE.findall(type_name)):
                 scales.setdefault(field.name.lower(), set()).add(tuple(found))
@@ -75,8 +75,8 @@ def read_decimal_scales(metadata: bytes) -> dict[str, set[tuple[bytes, ...]]]:
 
 def list_new_names(columns: tuple[str, ...], old_metadata: bytes, new_metadata: bytes) -> tuple[str, ...]:
     """Returns the names that `columns` of `old_metadata` have in `new_metadata`."""
-    names = {_get_stored_name(field): field.name for field in _read_fields(new_metadata)}
-    new_names = {field.name: names.get(_get_stored_name(field), field.name) for field in _read_fields(old_metadata)}
+    names = {_get_stored_name(field): field.name for field in _read_schema(new_metadata)}
+    new_names = {field.name: names.get(_get_stored_name(field), field.name) for field in _read_schema(old_metadata)}
     renames = {old_name.lower(): name for old_name, name in new_names.items() if name != old_name}
     return tuple(renames.get(name.lower(), name) for name in columns)
 
@@ -84,11 +84,15 @@ def list_new_names(columns: tuple[str, ...], old_metadata: bytes, new_metadata: 
 def find_reused_name(new_names: Mapping[str, str], old_metadata: bytes, new_metadata: bytes) -> str | None:
     """Returns a key of `new_names` that names one column in `old_metadata`, while its value names another one now."""
     old, new = (
-        {field.name.lower(): _get_stored_name(field) for field in _read_fields(metadata)}
+        {field.name.lower(): _get_stored_name(field) for field in _read_schema(metadata)}
         for metadata in (old_metadata, new_metadata)
     )
+    # The values of a schema's own metadata are the stored names of its dropped columns.
+    known_names = {*new.values(), *(_read_schema(new_metadata).metadata or {}).values()}
     for name, new_name in new_names.items():
-        if name.lower() in old and new_name.lower() in new and old[name.lower()] != new[new_name.lower()]:
+        stored_name = old.get(name.lower())
+        # A new table that never had the column takes no name.
+        if new.get(new_name.lower(), stored_name) != stored_name and stored_name in known_names:
             return name
     return None
 
@@ -103,11 +107,11 @@ def _get_stored_name(field: pa.Field) -> bytes:
     return bytes((field.metadata or {}).get(b"varve.stored_name.0", field.name.encode()))
 
 
-def _read_fields(metadata: bytes) -> list[pa.Field]:
+def _read_schema(metadata: bytes) -> pa.Schema:
     try:
-        return list(pa.ipc.read_schema(pa.py_buffer(metadata.partition(b"\n")[2])))
+        return pa.ipc.read_schema(pa.py_buffer(metadata.partition(b"\n")[2]))
     except (pa.ArrowInvalid, OSError):
-        return []
+        return pa.schema([])
 
 
 def compute_max_row_count(columns: tuple[str, ...], metadata: bytes) -> int:

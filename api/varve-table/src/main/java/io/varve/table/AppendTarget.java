@@ -29,13 +29,18 @@ record AppendTarget(
                 : withStoredColumns(table, table.mapToStoredColumns(schema));
     }
 
-    /** Returns a name of the rows that belongs to one column in {@code earlier}, and to another in {@code latest}. */
+    /**
+     * Returns a name of the rows that another column has taken, after a rename or a drop of its column in {@code earlier}. A new
+     * table that never had that column takes no name.
+     */
     Optional<String> findReusedName(@Nullable TableSnapshot earlier, TableSnapshot latest) {
+        Set<String> storedNames = Set.copyOf(latest.getStoredSchema().listStoredNames());
         return schema.columns().stream()
-                .filter(column -> findStoredColumn(earlier, column)
-                        .flatMap(stored -> findStoredColumn(latest, column).filter(other -> !other.equals(stored)))
-                        .isPresent())
                 .map(Column::name)
+                .filter(name -> findFirstStoredName(earlier, name)
+                        .filter(storedNames::contains)
+                        .flatMap(stored -> findFirstStoredName(latest, name).filter(other -> !other.equals(stored)))
+                        .isPresent())
                 .findFirst();
     }
 
@@ -64,6 +69,14 @@ record AppendTarget(
     /** {@code table} is null as {@link #base} is. */
     private static Optional<Column> findStoredColumn(@Nullable TableSnapshot table, Column column) {
         return table == null ? Optional.of(column) : table.getStoredSchema().findStoredColumn(column);
+    }
+
+    private static Optional<String> findFirstStoredName(@Nullable TableSnapshot table, String name) {
+        return table == null
+                ? Optional.of(name)
+                : table.getStoredSchema().getStoredColumns(name).stream()
+                        .map(Column::name)
+                        .findFirst();
     }
 
     private AppendTarget withStoredColumns(TableSnapshot table, List<Column> columns) {

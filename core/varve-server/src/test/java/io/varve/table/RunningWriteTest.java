@@ -3,6 +3,7 @@ package io.varve.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
@@ -10,6 +11,7 @@ import io.varve.client.ExpiryRule;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -99,6 +101,26 @@ class RunningWriteTest extends TransactionTestBase {
     }
 
     @Test
+    void smallAppendInTransitReachesNewTableWithItsNames() {
+        Table table = new Table(database, "t");
+        table.create(
+                TableSchema.of(SCHEMA.getColumn("id"), new Column("amount", ColumnType.BIGINT)), WriteOptions.DEFAULT);
+        table.renameColumn("amount", "value", WriteOptions.DEFAULT);
+        Table writer = new Table(observedDatabase, "t");
+        appendRow(writer, new Row(1, 2));
+        runDuringNextCommit(
+                () -> {
+                    table.drop(WriteOptions.DEFAULT);
+                    table.create(SCHEMA, WriteOptions.DEFAULT);
+                },
+                /* expiresHistory= */ false);
+
+        appendRow(writer, new Row(3, 4));
+
+        assertThat(readRows()).containsExactly(new Row(3, 4));
+    }
+
+    @Test
     void smallAppendAfterSwapUsesNewNames() {
         Table table = new Table(database, "t");
         appendRow(table, new Row(1, 2));
@@ -136,13 +158,24 @@ class RunningWriteTest extends TransactionTestBase {
     }
 
     private void runDuringNextCommit(Runnable changes, boolean expiresHistory) {
+        holdCommits(new FutureTask<>(
+                () -> {
+                    // A change within the latency of one read counts as earlier than the call.
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                    changes.run();
+                    if (expiresHistory) {
+                        database.expireVersions(ExpiryRule.keepVersions(1));
+                    }
+                },
+                true));
+    }
+
+    /** Runs {@code changes} once, and holds every re-send of the commit until they end. */
+    private void holdCommits(FutureTask<Boolean> changes) {
         beforeCommits.add(() -> {
-            // A change within the latency of one read counts as earlier than the call.
-            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            holdCommits(changes);
             changes.run();
-            if (expiresHistory) {
-                database.expireVersions(ExpiryRule.keepVersions(1));
-            }
+            Futures.getUnchecked(changes);
         });
     }
 
