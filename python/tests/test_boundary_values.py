@@ -123,6 +123,26 @@ def test_wide_nulls_take_bounded_memory(cluster: LocalCluster, database: varve.D
     assert pa.Table.from_batches(batches)["id"].to_pylist() == [*range(30_000)] * 3
 
 
+@pytest.mark.parametrize(
+    ("inner_type", "inner_value"),
+    [
+        (pa.struct({"n": pa.null()}), {}),
+        (pa.list_(pa.null()), [None] * 3),
+        (pa.list_(pa.null(), 2), [None] * 2),
+        (pa.list_(pa.struct({"n": pa.null(), "s": pa.large_string()}), 2), [{"s": "a"}, {"s": "b"}]),
+        (pa.map_(pa.large_string(), pa.null()), [("a", None), ("b", None)]),
+    ],
+)
+def test_appends_null_type_within_large_layout(
+    database: varve.Database, inner_type: pa.DataType, inner_value: object
+) -> None:
+    values = [None if index == 2 else [{"s": str(index), "t": inner_value}, None] * index for index in range(5)]
+    array = pa.array(values, pa.large_list(pa.struct({"s": pa.large_string(), "t": inner_type})))
+    column = pa.chunked_array([array, array[:0], array[1:4]])
+    database.get_table("events").append({"x": column})
+    assert database.get_snapshot().read_table("events").to_arrow()["x"].to_pylist() == column.to_pylist()
+
+
 def test_polars_reads_empty_list_of_lists(database: varve.Database) -> None:
     database.get_table("events").append({"x": pa.array([[]], pa.list_(pa.list_(pa.int64())))})
     assert database.get_snapshot().read_table("events").to_polars().to_dicts() == [{"x": []}]

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 TypeMapper = Callable[[pa.DataType], pa.DataType]
 
@@ -32,10 +33,34 @@ def cast_columns(rows: pa.Table | pa.RecordBatch, mapper: TypeMapper) -> pa.Tabl
         if (target_type := mapper(source_type)) != source_type:
             field = rows.field(index)
             try:
-                rows = rows.set_column(index, field.with_type(target_type), rows[index].cast(target_type))
+                rows = rows.set_column(index, field.with_type(target_type), _cast_array(rows[index], target_type))
             except pa.ArrowInvalid as error:
                 raise ValueError(f"Column '{field.name}' has a value that {target_type} cannot hold: {error}") from None
     return rows
+
+
+def _cast_array(array: pa.Array | pa.ChunkedArray, target: pa.DataType) -> pa.Array | pa.ChunkedArray:
+    """Rebuilds an array with a descendant of the null type, to which pyarrow's cast gives a wrong length."""
+    if array.type == target:
+        return array
+    if map_leaf_types(target, lambda leaf: pa.bool_() if leaf == pa.null() else leaf) == target:
+        return array.cast(target)
+    if isinstance(array, pa.ChunkedArray):
+        return pa.chunked_array([_cast_array(chunk, target) for chunk in array.chunks], target)
+    if len(array) == 0:
+        return pa.nulls(0, target)
+    if isinstance(array, pa.DictionaryArray):
+        return _cast_array(array.dictionary_decode(), target)
+    buffers = [pc.invert(array.is_null()).buffers()[1] if array.null_count else None]
+    if isinstance(array, pa.StructArray):
+        children = [array.field(index) for index in range(target.num_fields)]
+    elif isinstance(array, pa.FixedSizeListArray):
+        children = [array.values.slice(array.offset * target.list_size, len(array) * target.list_size)]
+    else:
+        buffers.append(pc.subtract(array.offsets, array.offsets[0]).cast(pa.int32()).buffers()[1])
+        children = [array.values[array.offsets[0].as_py() : array.offsets[-1].as_py()]]
+    children = [_cast_array(child, target.field(index).type) for index, child in enumerate(children)]
+    return pa.Array.from_buffers(target, len(array), buffers, array.null_count, children=children)
 
 
 def iterate_leaves(array: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array]:

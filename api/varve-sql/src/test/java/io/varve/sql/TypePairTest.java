@@ -91,6 +91,8 @@ class TypePairTest {
             STRUCT(a BIGINT, b BIGINT)|{'a': 1, 'b': 2}
             STRUCT(b TINYINT, a TINYINT)|{'b': 1, 'a': 2}
             MAP(VARCHAR, BIGINT)|{a=1, b=300}|{c=1}
+            MAP(VARCHAR, DOUBLE)|{a=0.5, b=1}
+            VARCHAR[]|[None, 007]|[1, NULL]
             """;
 
     private static final List<Source> SOURCES = new ArrayList<>();
@@ -184,7 +186,7 @@ class TypePairTest {
             tryWrite(source, type, () -> appendVectors(source.getFile(FileFormat.ARROW), table, schema));
         }
         List<Source> written = checkValues("t", type, storedValues);
-        for (FileFormat format : List.of(FileFormat.CSV, FileFormat.ARROW)) {
+        for (FileFormat format : listExportFormats(type)) {
             Path file = session.createTemporaryPath().resolveSibling("export." + format);
             VarveSql.exportTable(
                     TableSnapshot.open(database.getSnapshot(), "t"),
@@ -203,6 +205,14 @@ class TypePairTest {
             database.newRestore(version).commit();
         }
         assertThat(String.join("\n", violations)).isEmpty();
+    }
+
+    /** Parquet refuses integers of 39 digits, and a JSON file the JSON value null. */
+    private static List<FileFormat> listExportFormats(ColumnType type) {
+        return Stream.of(FileFormat.CSV, FileFormat.ARROW, FileFormat.PARQUET, FileFormat.JSONL)
+                .filter(format -> format != FileFormat.PARQUET || !type.name().endsWith("HUGEINT"))
+                .filter(format -> format != FileFormat.JSONL || !type.equals(ColumnType.JSON))
+                .toList();
     }
 
     private void tryWrite(Source source, ColumnType type, Executable write) throws Throwable {

@@ -6,11 +6,13 @@ import com.google.common.collect.AbstractIterator;
 import io.varve.cli.command.BlockingInput;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.command.SignalProbe;
+import io.varve.sql.internal.FileState;
 import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -27,6 +29,7 @@ final class FileBlocks extends AbstractIterator<byte[]> {
     private final SignalProbe signals;
     private final long totalBytes;
     private @Nullable InputStream input;
+    private @Nullable FileState inputState;
 
     /** Throws {@link IllegalArgumentException} if a file is missing, before anything is sent. */
     FileBlocks(List<String> names, SignalProbe signals) {
@@ -71,12 +74,16 @@ final class FileBlocks extends AbstractIterator<byte[]> {
     /** Returns an empty block, and closes {@code file}, at its end. */
     private byte[] readBlock(String file) throws IOException {
         if (input == null) {
+            inputState = !file.equals(STDIN) && new File(file).isFile() ? FileState.readState(Path.of(file)) : null;
             input = new BufferedInputStream(file.equals(STDIN) ? System.in : new FileInputStream(file));
         }
         byte[] content = input.readNBytes(BLOCK_BYTES);
         if (content.length == 0) {
             input.close();
             input = null;
+            if (inputState != null) {
+                inputState.checkUnchanged("commit");
+            }
         }
         return content;
     }

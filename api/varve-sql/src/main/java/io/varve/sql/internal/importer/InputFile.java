@@ -12,6 +12,7 @@ import com.google.common.io.MoreFiles;
 import io.varve.protocol.BlockCodec;
 import io.varve.sql.file.FileFormat;
 import io.varve.sql.file.ImportOptions;
+import io.varve.sql.internal.FileState;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.Column;
 import io.varve.table.TableException;
@@ -27,8 +28,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -38,7 +37,6 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file of an import, by the name that the user gave.
@@ -48,20 +46,6 @@ import org.jspecify.annotations.Nullable;
 record InputFile(String name, long sizeBytes, String contentDigest, SourceFile source, Optional<FileState> readState) {
     private static final long HASHED_CHUNK_BYTES = 32 << 20;
     private static final Set<Integer> UTF_16_BYTE_ORDER_MARKS = Set.of(0xFEFF, 0xFFFE);
-
-    /** Each step of an import opens the path again, and so may get another file. */
-    record FileState(Path path, @Nullable Object fileKey, long size, FileTime modifiedTime) {
-        static FileState readState(Path path) throws IOException {
-            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-            return new FileState(path, attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
-        }
-
-        void checkUnchanged() throws IOException {
-            if (!equals(readState(path))) {
-                throw new IOException("the file changed during the import");
-            }
-        }
-    }
 
     static InputFile open(SqlSession session, String name, ImportOptions options) throws IOException {
         FileFormat format = Optional.ofNullable(options.getFormat())
@@ -87,7 +71,7 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
             FileState state = FileState.readState(path);
             if (originalState.isPresent()) {
                 // The path may be a decoded or decompressed copy.
-                originalState.get().checkUnchanged();
+                originalState.get().checkUnchanged("import");
             }
             String contentDigest = format + ":" + hashFile(path);
             SourceFile source = switch (format) {
@@ -104,7 +88,7 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
                             + (format == FileFormat.CSV ? ". Pass --column-name " + (names.size() + 1) + "=NAME" : ""));
                 }
             }
-            state.checkUnchanged();
+            state.checkUnchanged("import");
             return new InputFile(
                     name,
                     state.size(),
@@ -146,7 +130,7 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
     void checkUnchanged() {
         try {
             if (readState.isPresent()) {
-                readState.get().checkUnchanged();
+                readState.get().checkUnchanged("import");
             }
         } catch (IOException e) {
             throw describeFailure(name, e);
