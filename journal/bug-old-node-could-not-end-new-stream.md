@@ -12,7 +12,7 @@ S14 swaps the stream record without changing its trim position. Release 0.3.0 ad
 
 ## Fix
 
-While a member is of 0.3.0, the durable slot is published only with a higher trim position. A separate key for it was rejected: the swap of the end would no longer prove that no later slot was declared durable.
+While a member is of 0.3.0, the durable slot is not published. A separate key for it was rejected: the swap of the end would no longer prove that no later slot was declared durable.
 
 ## Test
 

@@ -45,10 +45,9 @@ final class RecordPublisher {
     }
 
     void publishProgress() {
-        long durableSlot = writer.getDurableSlot();
         // Release 0.3.0 keeps a record's token until the trim position rises, so it could never publish the end.
-        boolean isDurableSlotDue = durableSlot != record.durableSlot() && !hasLegacyPeer.getAsBoolean();
-        if (isPublishing || (trimSlot == record.trimSlot() && !isDurableSlotDue)) {
+        long durableSlot = hasLegacyPeer.getAsBoolean() ? record.durableSlot() : writer.getDurableSlot();
+        if (isPublishing || (trimSlot == record.trimSlot() && durableSlot == record.durableSlot())) {
             return;
         }
         isPublishing = true;

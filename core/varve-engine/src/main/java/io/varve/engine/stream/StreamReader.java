@@ -7,6 +7,7 @@ import io.varve.engine.format.SegmentFooter;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -38,6 +39,8 @@ public final class StreamReader {
     private static final int BATCH_GROWTH_FACTOR = 4;
     private static final int MAX_PROBE_COUNT = 64;
     private static final int MAX_READ_COUNT = 256;
+
+    private static final long LISTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** For each page after the first. Otherwise every read of a dead leader's long log would wait for all of its pages. */
     private static final long LISTING_REUSE_NANOS_PER_PAGE = TimeUnit.MILLISECONDS.toNanos(500);
@@ -232,8 +235,8 @@ public final class StreamReader {
                         return hasSeenTail
                                 ? runUnless(
                                         isFilled,
-                                        () -> listing.thenCompose(
-                                                listed -> confirmGap(gapSlot, listed, singleCopySlot)))
+                                        () -> awaitEvidence(listing, gapSlot)
+                                                .thenCompose(listed -> confirmGap(gapSlot, listed, singleCopySlot)))
                                 : walkToTail();
                     });
                 })
@@ -319,11 +322,36 @@ public final class StreamReader {
         return delay;
     }
 
-    private CompletableFuture<TailListing> listSegments(StoreClient source) {
-        return TailListing.listStream(source, streamId, () -> durableSlot).thenApply(listing -> {
+    /** Abandons a long or failing listing if the record covers all but the last segments, because failovers and reads wait for it. */
+    private CompletableFuture<TailListing> listSegments(StoreClient parent) {
+        StoreClient source = parent.newChild(store.getEventLoop());
+        CompletableFuture<TailListing> result = new CompletableFuture<>();
+        Runnable abandonListing = () -> loadRecord().thenRun(() -> {
+            if (getRecord().tracksDurableSlot()) {
+                result.complete(TailListing.newAbandonedListing());
+            }
+        });
+        if (!StreamLayout.isZonal(streamId)) {
+            Cancellable timer = store.getEventLoop().schedule(LISTING_TIMEOUT_NANOS, abandonListing);
+            result.whenComplete((listing, error) -> timer.cancel());
+        }
+        Futures.propagateResult(TailListing.listStream(source, streamId, () -> durableSlot, abandonListing), result);
+        return result.thenApply(listing -> {
+            if (listing.isAbandoned()) {
+                source.close();
+            }
             advanceDurableSlot(listing.getDurableSlot());
             return listing;
         });
+    }
+
+    /** Completes when {@link #durableSlot} includes the evidence that the stream continues after {@code gapSlot} (S15). */
+    private CompletableFuture<TailListing> awaitEvidence(CompletableFuture<TailListing> listing, long gapSlot) {
+        return listing.thenCompose(listed -> listed.isAbandoned()
+                ? TailListing.sampleLaterSlots(store, streamId, gapSlot)
+                        .thenAccept(this::advanceDurableSlot)
+                        .thenApply(ignored -> listed)
+                : listing);
     }
 
     /** Each empty slot costs a read of all its keys (I4), so the batches grow in steps, and only until {@code listing} shows the tail. */
@@ -368,7 +396,7 @@ public final class StreamReader {
         CompletableFuture<TailListing> listing = listSegments(sealStore);
         return Slots.open(sealStore, streamId)
                 .sealSlots(durableSlot, visitor -> sealBatches(visitor, batchSize), listing)
-                .thenCombine(listing, (sealSlot, ignored) -> sealSlot)
+                .thenCompose(sealSlot -> awaitEvidence(listing, sealSlot).thenApply(ignored -> sealSlot))
                 .thenCombine(loadRecord(), (sealSlot, ignored) -> sealSlot)
                 .thenCompose(sealSlot -> publishEnd(sealStore, sealSlot));
     }

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S14 and S15: a lost segment is not taken for the end of the log. */
 final class LostSegmentTest extends StreamTestBase {
@@ -195,6 +196,59 @@ final class LostSegmentTest extends StreamTestBase {
         runSeconds(delaySeconds);
 
         assertReadIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, LONG_LOG_COMMIT_COUNT})
+    void failoverAndReadsNeedNoListingIfTheRecordIsCurrent(int commitCount) {
+        first.holdCheckpoints();
+        commitBlocks(commitCount);
+        runSeconds(1);
+        first.process.kill();
+        second.connection.holdRequests("list .*");
+        reader.connection.holdRequests("list .*");
+
+        CompletableFuture<Response> read = reader.startStoreRead(0);
+        runSeconds(3);
+        assertThat(read)
+                .isCompletedWithValueMatching(response -> response.getSnapshot().getVersion() == commitCount);
+        CompletableFuture<Leadership> takeover = second.startTakeover(0);
+        runSeconds(5);
+
+        assertThat(takeover).isCompleted();
+    }
+
+    @Test
+    void failoverDoesNotWaitForLongListing() {
+        first.holdCheckpoints();
+        commitBlocks(3);
+        runSeconds(1);
+        first.process.kill();
+        String prefix = StreamLayout.getSlotKey(readExtent().getStreamId(), 0);
+        IntStream.range(0, 30_000)
+                .forEach(index -> objects.putIfAbsent(prefix + "-backlog-" + index, ByteBuffer.allocate(1))
+                        .join());
+        second.connection.setFixedLatency(Duration.ofMillis(50));
+
+        CompletableFuture<Leadership> takeover = second.startTakeover(0);
+        environment.runFor(Duration.ofMillis(1_400));
+
+        assertThat(takeover).isCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"13, 2", "40, 50"})
+    void standbyFindsSegmentBeyondItsSealsInLongStream(int lostCount, int laterCount) {
+        first.holdCheckpoints();
+        commitBlocks(LONG_LOG_COMMIT_COUNT);
+        replicateCommit();
+        commitBlocks(lostCount);
+        loseObjects(listUnreplicatedKeys());
+        commitBlocks(laterCount);
+        first.process.kill();
+
+        assertRefusedUntilRestored(
+                second.shards.get(0).takeOver(1), LONG_LOG_COMMIT_COUNT + 1L + lostCount + laterCount);
     }
 
     @Test

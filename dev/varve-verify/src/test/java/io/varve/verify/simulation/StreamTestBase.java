@@ -15,6 +15,7 @@ import io.varve.engine.shard.ShardListener;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.StreamLayout;
+import io.varve.engine.stream.Streams;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateDatabase;
@@ -122,6 +123,7 @@ abstract class StreamTestBase implements Scenario {
         final List<StoreConnection> zoneConnections;
         final StoreClient store;
         final List<Shard> shards;
+        final Streams streams;
 
         Host(String name) {
             this(name, List.of());
@@ -144,6 +146,7 @@ abstract class StreamTestBase implements Scenario {
                     OPTIONS.withLogStores(logStores),
                     name,
                     name);
+            streams = context.streams();
             shards = List.of(new Shard(context, 0, this), new Shard(context, 1, this));
         }
 

@@ -13,8 +13,26 @@ final class UndeclaredSegmentLossTest {
     void refusesShardThatLostItsLastSegmentWithItsLeader() {
         LostSegmentTest scenario = new LostSegmentTest();
         scenario.first.connection.holdRequests("put .*/index/.*|put streams/.*");
+
+        assertLossIsRefused(scenario, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Release 0.3.0 cannot end a stream whose record declares it (S14)",
+            withExceptions = AssertionError.class)
+    void refusesShardThatLostItsLastSegmentBesideAnOldNode() {
+        LostSegmentTest scenario = new LostSegmentTest();
+        scenario.first.streams.setLegacyPeerCheck(() -> true);
+        scenario.first.holdCheckpoints();
+
+        assertLossIsRefused(scenario, 3);
+    }
+
+    private static void assertLossIsRefused(LostSegmentTest scenario, int segmentAgeSeconds) {
         List<String> earlierKeys = scenario.listSegmentKeys();
         scenario.first.commitBlock(0);
+        scenario.runSeconds(segmentAgeSeconds);
         scenario.first.process.kill();
         scenario.objects
                 .delete(scenario.listSegmentKeys().stream()
