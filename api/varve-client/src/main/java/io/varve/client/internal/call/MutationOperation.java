@@ -185,7 +185,8 @@ public final class MutationOperation implements Operation, Waiter {
 
     private ShedPolicy selectShedPolicy() {
         boolean isSingleCommit = OutcomeClassifier.isSingleCommit(request);
-        if (hasKey || hasCallerId) {
+        // A rollback can be the last step of a resume, which has already replaced the owner.
+        if (hasKey || hasCallerId || request.hasRollbackTransaction()) {
             // Only a resolve makes an early end certain (R11), and only a single commit is resolved after a shed.
             return isSingleCommit ? ShedPolicy.END_BEFORE_DEADLINE : ShedPolicy.END_AT_DEADLINE;
         }
