@@ -41,3 +41,6 @@ A second independent test of the clients found a bare `TimeoutError` on a busy e
 A `gather` with a slower argument dropped a finished call's result likewise. A mutation that ends now records the futures above it, and cancelling one that still holds the outcome installs the guard.
 A task that has received the result and then waits for something else still gets its `TimeoutError`. The test expires the timeout in each of the first eight turns after the response: 126 of its 192 cases failed on Python 3.11.
 The cost is that walk for each awaited mutation, which was not measured.
+
+A review of that change found that a `finally` which cancels an awaited task made an ordinary timeout uncertain, and that a `TaskGroup` still hid a finished mutation. The guard now ignores
+a task that has resumed, and also wraps the method with which a group cancels its tasks.

@@ -185,6 +185,31 @@ def test_timeout_is_ordinary_after_gather_has_returned(successful_commit: Commit
         asyncio.run(run_with_timeout(commit_and_sleep, timeout_form))
 
 
+def test_timeout_is_ordinary_after_cleanup_cancels_an_awaited_task(successful_commit: Commit) -> None:
+    async def commit_and_sleep() -> None:
+        task = asyncio.create_task(commit_with_cleanup(successful_commit))
+        try:
+            await task
+            advance_loop_time()
+            await asyncio.sleep(600)
+        finally:
+            task.cancel()
+
+    with pytest.raises(TimeoutError):
+        asyncio.run(run_with_timeout(commit_and_sleep, "timeout"))
+
+
+@pytest.mark.parametrize("timeout_form", ["timeout", "wait_for"])
+def test_timeout_of_task_group_reports_its_finished_mutation(successful_commit: Commit, timeout_form: str) -> None:
+    async def run_group() -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(commit_with_cleanup(successful_commit)).add_done_callback(lambda _: advance_loop_time())
+            group.create_task(asyncio.sleep(600))
+
+    with pytest.raises(varve.UncertainOutcomeError):
+        asyncio.run(run_with_timeout(run_group, timeout_form))
+
+
 def test_timeout_is_ordinary_after_caller_handled_the_outcome(node: ScriptedNode) -> None:
     async def handle_outcome() -> None:
         async with aio.connect(node.address) as client:

@@ -71,6 +71,7 @@ class _ResultGuard:
     """Replaces `cancel` of a future that carries an outcome. asyncio calls it even when it is done, to discard it."""
 
     def __init__(self, future: asyncio.Future[Any]) -> None:
+        self._future = future
         self.find_error: ErrorFinder = lambda: None
         self.waiters: list[Any] = []
         self.source = future
@@ -78,7 +79,9 @@ class _ResultGuard:
 
     def __call__(self, msg: object = None) -> bool:
         for waiter in self.waiters if self.source.done() else ():
-            guard_timeouts(waiter, self.find_error, is_indirect=True)
+            # A task that has resumed has received the outcome.
+            if getattr(waiter, "_fut_waiter", self._future) is self._future:
+                guard_timeouts(waiter, self.find_error, is_indirect=True)
         return self._cancel(msg)
 
 
@@ -109,7 +112,10 @@ def guard_result(future: object, find_error: ErrorFinder) -> None:
         (child, awaited), waiters = pending.pop(), []
         # A release of Python with other private names must not fail a mutation that has succeeded.
         with contextlib.suppress(AttributeError, LookupError, ValueError):
-            waiters = [waiter for _, waiter in _list_waiters(awaited)]
+            for callback, waiter in _list_waiters(awaited):
+                waiters.append(waiter)
+                if isinstance(group := getattr(callback, "__self__", None), asyncio.TaskGroup):
+                    _guard_group(group, waiter, find_error)
             if awaited is not future and awaited.done():
                 # A cancellation has taken the callbacks, and has not reached the mutation.
                 waiters = [task for task in asyncio.all_tasks() if getattr(task, "_fut_waiter", None) is awaited]
@@ -133,6 +139,17 @@ def repeat_cancellation(task: asyncio.Task[Any], initial_cancel_count: int) -> N
             task.cancel()
 
     task.get_loop().call_soon(cancel_task)
+
+
+def _guard_group(group: asyncio.TaskGroup, parent: asyncio.Task[Any], find_error: ErrorFinder) -> None:
+    """A group forgets a task that is done, so this replaces the method that cancels the others."""
+    abort_tasks = vars(asyncio.TaskGroup)["_abort"]
+
+    def abort_group() -> None:
+        guard_timeouts(parent, find_error, is_indirect=True)
+        abort_tasks(group)
+
+    vars(group)["_abort"] = abort_group
 
 
 def _list_waiters(future: asyncio.Future[Any]) -> Iterator[tuple[Any, Any]]:
