@@ -18,6 +18,9 @@ has the time in its id, as in R19.
 
 The record is for each setting, and an equal value passes, so that workers that all set one policy at their start do not fail each other.
 
+An independent review then showed on real processes that a stall can hold the read of the position itself, until after the later change. A setting now records its shard time too, which
+is compared with `run_start` as for a drop. The requests of all shards carry the start of their call.
+
 ## The other mutations
 
 A delayed commit, restore, database creation or tag creation can also apply after a later call. None of them removes a version, so each can be reverted, and commits and restores have

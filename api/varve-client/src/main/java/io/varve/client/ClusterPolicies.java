@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.client.internal.call.RunOrigin;
 import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Changes and lists policies. Each call blocks, and requires the admin permission on all databases. */
@@ -75,17 +77,17 @@ public final class ClusterPolicies {
     }
 
     private void changeAllShards(SetPolicy change) {
+        Function<Database, Call<CommitResult>> sender = newSender(change);
         List<Database> shards = selectShardHandles();
         // The first shard goes alone, so that its request id tells whether the call had any effect (P3).
         RequestId appliedId;
         try {
-            appliedId = RequestId.parse(
-                    startChange(shards.get(0), change).awaitResult().requestId());
+            appliedId =
+                    RequestId.parse(sender.apply(shards.get(0)).awaitResult().requestId());
         } catch (UncertainOutcomeException e) {
             throw createPartialChangeError(shards, 0, e.request(), e);
         }
-        List<Call<CommitResult>> calls =
-                shards.stream().skip(1).map(shard -> startChange(shard, change)).toList();
+        List<Call<CommitResult>> calls = shards.stream().skip(1).map(sender).toList();
         List<VarveException> errors = new ArrayList<>();
         for (Call<CommitResult> call : calls) {
             try {
@@ -98,6 +100,24 @@ public final class ClusterPolicies {
             throw createPartialChangeError(
                     shards, shards.size() - errors.size(), RequestIdentity.ofRequestId(appliedId), errors.get(0));
         }
+    }
+
+    /** Returns a function that sends {@code change} to one shard, as a request that began now (R33). */
+    private Function<Database, Call<CommitResult>> newSender(SetPolicy change) {
+        Dispatcher dispatcher = client.getDatabase("policies").getDispatcher();
+        RunOrigin origin = dispatcher.operations().beginRun("", "");
+        long startMillis = dispatcher.environment().currentTimeMillis();
+        return shard -> {
+            RequestId id =
+                    RequestId.generate(startMillis, dispatcher.environment().getRandom());
+            Request.Builder request =
+                    Request.newBuilder().setRequestId(id.toString()).setSetPolicy(change);
+            return CompositeOperation.startCall(
+                    shard,
+                    () -> RequestIdentity.ofRequestId(id),
+                    operation -> operation.sendMutation(request, /* hasCallerId= */ false, origin),
+                    CommitResult::fromResponse);
+        };
     }
 
     private static VarveException createPartialChangeError(

@@ -4,16 +4,47 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.protocol.RequestHandler;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PrefixPolicyOutcomeTest {
+    @Test
+    void requestsOfAllShardsHaveTheStartOfTheCall() {
+        ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder().setClusterId("cluster");
+        IntStream.range(0, 2).forEach(index -> cluster.addShardsBuilder());
+        List<Request> changes = new CopyOnWriteArrayList<>();
+        RequestHandler handler = request -> {
+            Response.Builder response = Response.newBuilder().setCluster(cluster);
+            if (request.hasGetLogPosition()) {
+                response.getLogStatusBuilder().setShardTimeUs(0);
+            } else if (request.hasSetPolicy()) {
+                changes.add(request);
+                response.getReceiptBuilder().setRequestId(request.getRequestId());
+                return new CompletableFuture<Response>().completeOnTimeout(response.build(), 50, TimeUnit.MILLISECONDS);
+            }
+            return CompletableFuture.completedFuture(response.build());
+        };
+        try (VarveClient client = VarveClient.connect(handler)) {
+            client.getPolicies().removePrefixPolicy("acme");
+        }
+        assertThat(changes.stream()
+                        .map(change -> RequestId.parse(change.getRequestId()).getIssueTimeMillis())
+                        .distinct())
+                .hasSize(1);
+        assertThat(changes).anyMatch(change -> change.getRunStart().getShardTimeUs() <= -50_000);
+    }
+
     @Test
     void changeCarriesLogPosition() {
         ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder().setClusterId("cluster");

@@ -32,6 +32,7 @@ final class PolicyChanges {
         // With the issue time, consecutive changes pass even if their caller's clock is behind.
         SettingChange record = SettingChange.newBuilder()
                 .setLogPosition(decision.getLogPosition())
+                .setShardTimeUs(decision.getShardTimeMicros())
                 .setTimeMs(Math.min(decision.getWallTime().millis(), Removals.getStartMillis(request)))
                 .build();
         for (FieldDescriptor setting : PolicySettings.getDescriptor().getFields()) {
@@ -43,7 +44,8 @@ final class PolicyChanges {
             if (last != null
                     && !Objects.equals(
                             values.get(setting), current.getAllFields().get(setting))
-                    && Removals.precedesCreation(decision, request, last.getLogPosition(), last.getTimeMs())) {
+                    && (Removals.precedesCreation(decision, request, last.getLogPosition(), last.getTimeMs())
+                            || Removals.hasLatePosition(request, last.getShardTimeUs(), last.getTimeMs()))) {
                 throw new FailureException(
                         FailureCode.VERSION_CONFLICT,
                         "Policy setting " + setting.getName() + " was changed after this call began"

@@ -31,7 +31,8 @@ public final class Removals {
                         request,
                         Math.max(creation.getLogPosition(), database.getImportPosition()),
                         creationMillis)
-                || hasLatePosition(request, database, creationMillis)) {
+                || (database.hasCreationTimeUs()
+                        && hasLatePosition(request, database.getCreationTimeUs(), creationMillis))) {
             throw newConflict(request, database, "it");
         }
     }
@@ -74,10 +75,9 @@ public final class Removals {
     }
 
     /** A slow reply makes run_start too early, so the time of day must agree that the call preceded the creation. */
-    private static boolean hasLatePosition(Request request, DatabaseEntry database, long creationMillis) {
+    static boolean hasLatePosition(Request request, long shardTimeMicros, long creationMillis) {
         return request.hasRunStart()
-                && database.hasCreationTimeUs()
-                && request.getRunStart().getShardTimeUs() < database.getCreationTimeUs()
+                && request.getRunStart().getShardTimeUs() < shardTimeMicros
                 && getIssueMillis(request) < creationMillis;
     }
 

@@ -57,6 +57,15 @@ class DelayedPolicyTest {
         }
     }
 
+    @Test
+    void changeThatReadsItsPositionLateDoesNotOverwriteLaterOne() {
+        fixture.environment.runFor(Duration.ofSeconds(3));
+        leader.execute(newRetentionChange(LATER_RETENTION));
+        delayedChange.setLogPosition(getLogPosition()).getRunStartBuilder().setShardTimeUs(0);
+
+        assertThat(leader.execute(delayedChange).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+    }
+
     private long getLogPosition() {
         return leader.execute(fixture.newRequest().setGetLogPosition(GetLogPosition.getDefaultInstance()))
                 .getLogStatus()
