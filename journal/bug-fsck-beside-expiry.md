@@ -8,8 +8,9 @@
 snapshot had new blocks at the end of the table that it was scanning.
 
 **Fix.** `fsck` copies the replica's index. It skips objects that were written after it began the shard, and leaves a table at the first page that ends in such a block.
-It still needs to read an index page before that file is deleted: with a latency of 500 ms, and checkpoints and sweeps every 100 ms, it did not end.
+It pins nothing, so it must read a segment or an index page before that is deleted. With checkpoints and sweeps every 100 ms, it ended at a latency of 200 ms, and never at 300 ms: its walk of the log
+kept falling behind the trim position. One read of a shard's state now fails after 30 minutes, with an error that names the settings. With the default intervals, it succeeds at a latency of 1 s (`SlowFsckTest`).
 
 **Tests.** `FsckTest.scanChangesItsSnapshotWhileMissingObjectIsLookedUp` and `slowCheckEndsWhileVersionsExpire`. Each fails without its fix.
 
-**Cost.** None.
+**Cost.** A log that takes over 30 minutes to walk cannot be checked.

@@ -16,6 +16,9 @@ A leader's first pass also expires each database whose oldest version is overdue
 
 The finder's script still fails, and must: it sets the clock of a node on `file://` 31 days ahead, which that node cannot tell from a wrong clock. On such a store, only the time with a leader counts as age.
 
+No rule can do better. Compare a node that restarts after 31 days with one that restarts at once, with its clock 31 days ahead. Both read the same objects and the same time of day. File times come from that clock too, and the monotonic clock
+does not survive a reboot. The node must act alike in both cases, and an expiry in the second loses versions for good.
+
 ## Test
 
 `PolicyTest.makesUpExpiriesThatWereDueWithoutALeader`, which failed without the fix.

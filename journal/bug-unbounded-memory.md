@@ -31,7 +31,7 @@ that all worst cases together fit a heap of 1 GiB.
 | Releases, and priority requests, while checkpoints fail | `memory_tables` | Releases wait. Priority requests are shed once the stage is full and a checkpoint has taken 10 s |
 | A standby's log | `replicas` | Half of the stage. Beyond it, updates are dropped |
 | The replay of a takeover or a read, also in a `StoreReader` | `replicas` | The stage, plus one shard |
-| Index pages that a read keeps | `index_reads` | The stage, plus one read: at most a journal of 64 MiB with its deleted entries |
+| Index pages that a read keeps | `index_reads` | The stage, plus one read: a journal of 64 MiB, or the manifests of 256 tags. [Deleted values](bug-scan-kept-deleted-values.md) are not kept |
 | Merges, purges, repacking and rebuilt packs | `maintenance` | The stage, plus one step |
 | Index cache, block cache | None | An eighth of the heap each |
 | Segments being read | None | 32 MiB of large footers for each store, and 256 reads of 128 KiB for each stream |
@@ -45,6 +45,7 @@ Still outside the pool, found by reading and not tried:
 - The HTTP/2 window of a stream that the node has stopped reading, 8 MiB of direct memory for each connection, counts only after its client has read nothing for 2 s.
 - A log of format version 1 is charged after it has been read.
 - The records with which a backup deletes open transactions, a few keys for each batch.
+- The entries of a dropped database that are not released yet, which the backup of a new database with its name passes in one read.
 
 Three more were found by reading and then bounded. No crash was reproduced for them.
 

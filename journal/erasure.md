@@ -44,7 +44,7 @@ Reading the remaining segments would free the erasures of shards that never shar
 stuck shard's sections copied out of the stream, which is a checkpoint by another name.
 
 This delays an erasure and falsifies nothing: R16 keeps it incomplete, no commit is deleted, and it ends by itself once the shard has a checkpoint
-(`erasureWaitsForTheStreamOfAnEarlierLeader`). The cluster's health names the shard meanwhile.
+(`erasureWaitsForTheStreamOfAnEarlierLeader`). The cluster's health names the shard meanwhile. `StalledShardTest.erasureEndsWhileAnotherShardCannotCheckpoint` is expected to fail.
 
 ## Measurements
 

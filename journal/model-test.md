@@ -44,4 +44,5 @@ lie on both sides of them instead.
 
 The test first allowed a backup to fail under faults, and discarded the reason: 2 of 103 failed. No fault of the test is meant to stop a backup, so a failure is
 now a violation, with the command's output. We could not reproduce one: 314 backups in continuous loops succeeded, 130 of them with a checkpoint every 50 ms.
-The unconfirmed candidates are the limit of 100 attempts under constant writes, and a reader's wait of 20 s for a seal (S10).
+The next run of 200 seeds kept the reasons, and three backups failed: a zone was down, and the others could not decide a slot until the stream's end was published (S10). A backup has since taken a new snapshot in that case
+(`SnapshotRetry`). The rates agree, so this probably explains the first two, but their output is lost.
