@@ -12,7 +12,9 @@ A source was accepted if it continued the backed-up history, as every later copy
 
 ## Fix
 
-The head records the source's URI without its query, and another one is refused. The endpoint is left out because hosts reach one store under several. So a copy with the same bucket and prefix on another server still passes. The first run of 0.4.0 claims an earlier release's backup.
+The head records the source's URI without its query, and its fingerprint, and another source is refused. The endpoint is left out because hosts reach one store under several.
+
+The first attempt had no fingerprint, so a copy with the same bucket on another server passed. It also refused a moved store for good, which now needs `--adopt` once. The first run of 0.4.0 claims an earlier release's backup.
 
 ## Test
 
@@ -20,4 +22,4 @@ The head records the source's URI without its query, and another one is refused.
 
 ## Cost
 
-`BackupFooter` has a new field, which 0.3.0 ignores. A moved store needs a new, full backup.
+`BackupFooter` has a new field, which 0.3.0 ignores.

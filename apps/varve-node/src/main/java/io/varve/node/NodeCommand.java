@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -190,10 +191,18 @@ public final class NodeCommand implements Callable<Integer> {
                     store, NodeAddresses.resolve(listen, httpListen, advertise), security.buildConfig(), options);
             Runnable shutdown = () -> {
                 server.close();
+                if (server.needsZones()) {
+                    LoggerFactory.getLogger(NodeCommand.class)
+                            .error(
+                                    "The last checkpoints did not finish, so the cluster still needs its log stores; start and stop a node before you remove them");
+                }
                 // The JVM halts when this hook returns.
                 log.close();
                 // This deletes the node's markers (R30).
                 store.close();
+                if (server.needsZones()) {
+                    Runtime.getRuntime().halt(CommandLine.ExitCode.SOFTWARE);
+                }
                 stopped.countDown();
             };
             Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "varve-shutdown"));

@@ -243,6 +243,11 @@ public final class Node implements RequestHandler, MonitoredNode {
         return stopped;
     }
 
+    /** Returns whether {@link #shutDown} has left commits that only the zones hold, and no successor. */
+    public boolean needsZones() {
+        return streams.needsZones();
+    }
+
     private void stopWhenIdle(long deadlineMillis) {
         if (router.isIdle() || loop.getUptimeMillis() >= deadlineMillis) {
             loop.close();

@@ -252,4 +252,10 @@ public final class NodeServer implements AutoCloseable {
         controlEnvironment.close();
         environment.close();
     }
+
+    /** Returns whether {@link #close} found no successor, and could not move the log out of the log stores. */
+    public boolean needsZones() {
+        Node currentNode = node;
+        return currentNode != null && currentNode.needsZones();
+    }
 }

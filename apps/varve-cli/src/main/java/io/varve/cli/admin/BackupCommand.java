@@ -80,6 +80,12 @@ public final class BackupCommand {
                 description = "An empty store, or one with an earlier backup, which this one replaces.")
         private @Nullable URI backupUri;
 
+        @Option(
+                names = "--adopt",
+                description =
+                        "Replaces a backup that was made before the store was moved. Never pass it on a copy of the store.")
+        private boolean adoptsBackup;
+
         @Parameters(arity = "0..1", paramLabel = "DB", description = "Default: the whole cluster.")
         private @Nullable String database;
 
@@ -99,6 +105,7 @@ public final class BackupCommand {
                         (environment, progress) -> Backup.createBackup(
                                 source,
                                 sourceUri.toString(),
+                                adoptsBackup,
                                 backup,
                                 Objects.requireNonNullElse(database, ""),
                                 environment,

@@ -15,12 +15,17 @@ import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.EventLoop;
+import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Creates or updates the backup in a store. See docs/backup.md. */
 public final class Backup {
+    private static final int MAX_FINGERPRINT_ATTEMPT_COUNT = 10;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private Backup() {}
 
     /** Like the other overload, for a source that has no URI. */
@@ -30,19 +35,19 @@ public final class Backup {
             String database,
             Environment environment,
             BackupProgress progress) {
-        return createBackup(source, "", destination, database, environment, progress);
+        return createBackup(source, "", /* adoptsBackup= */ false, destination, database, environment, progress);
     }
 
-    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. {@code database} is empty for the whole cluster. */
+    /** Copies what {@code destination} lacks, and then replaces its previous backup. Nodes may write meanwhile. {@code database} is empty for the whole cluster.
+     * {@code adoptsBackup} accepts a backup whose source had another location. */
     public static CompletableFuture<BackupReport> createBackup(
             ObjectStore source,
             String sourceUri,
+            boolean adoptsBackup,
             ObjectStore destination,
             String database,
             Environment environment,
             BackupProgress progress) {
-        // The query has settings and the endpoint, which differ between the hosts that reach one store.
-        String location = StoreLocation.resolveUri(sourceUri).replaceFirst("/?(\\?.*)?$", "");
         long startTimeMillis = environment.currentTimeMillis();
         return ClusterIdentity.read(source, environment)
                 .thenCompose(stored -> {
@@ -52,19 +57,41 @@ public final class Backup {
                             new StoreClient(source, identity.format(), environment),
                             new StoreClient(destination, identity.format(), environment),
                             progress,
-                            transfer -> runBackup(
-                                    transfer,
-                                    BackupFooter.newBuilder()
-                                            .setDatabase(database)
-                                            .setSourceLocation(location)
-                                            .setStartTimeMs(startTimeMillis)
-                                            .setShardCount(identity.shardCount())
-                                            .build()));
+                            transfer -> describeLocation(
+                                            source,
+                                            sourceUri,
+                                            transfer.source().getEventLoop(),
+                                            MAX_FINGERPRINT_ATTEMPT_COUNT)
+                                    .thenComposeAsync(
+                                            location -> runBackup(
+                                                    transfer,
+                                                    BackupFooter.newBuilder()
+                                                            .setDatabase(database)
+                                                            .setSourceLocation(location)
+                                                            .setStartTimeMs(startTimeMillis)
+                                                            .setShardCount(identity.shardCount())
+                                                            .build(),
+                                                    adoptsBackup),
+                                            transfer.source().getEventLoop()));
                 })
                 .thenApply(progress::toReport);
     }
 
-    private static CompletableFuture<BackupFooter> runBackup(Transfer transfer, BackupFooter description) {
+    /** Omits the query of {@code uri}, whose settings and endpoint differ between the hosts that reach one store. */
+    private static CompletableFuture<String> describeLocation(
+            ObjectStore source, String uri, EventLoop eventLoop, int attemptCount) {
+        return FingerprintedStore.readFingerprint(source, ClusterIdentity.KEY)
+                .thenApply(fingerprint -> StoreLocation.resolveUri(uri).replaceFirst("/?(\\?.*)?$", "")
+                        + (fingerprint.isEmpty() ? "" : " (" + fingerprint + ")"))
+                .exceptionallyComposeAsync(
+                        error -> attemptCount > 1
+                                ? describeLocation(source, uri, eventLoop, attemptCount - 1)
+                                : CompletableFuture.failedFuture(error),
+                        task -> eventLoop.schedule(RETRY_DELAY_NANOS, task));
+    }
+
+    private static CompletableFuture<BackupFooter> runBackup(
+            Transfer transfer, BackupFooter description, boolean adoptsBackup) {
         Streams streams = new Streams(transfer.source(), StreamOptions.READ_ONLY, new StoredRoots());
         String database = description.getDatabase();
         // A misspelled name must not claim the destination.
@@ -77,7 +104,8 @@ public final class Backup {
                                 transfer.cache())
                         .readLatest(view -> Databases.getDatabase(view, database));
         return nameCheck
-                .thenCompose(ignored -> BackupHead.beginRun(transfer, database, description.getSourceLocation()))
+                .thenCompose(ignored ->
+                        BackupHead.beginRun(transfer, database, description.getSourceLocation(), adoptsBackup))
                 .thenCompose(head -> {
                     BackupFooter.Builder next = head.footer().toBuilder().mergeFrom(description);
                     next.setStartTimeMs(next.getStartTimeMs() - measureClockLeadMillis(transfer.destination()));

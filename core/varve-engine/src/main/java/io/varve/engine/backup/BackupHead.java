@@ -44,7 +44,8 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
     }
 
     /** Takes the next run number, after which no earlier run can publish. {@code database} is empty for the cluster. */
-    static CompletableFuture<BackupHead> beginRun(Transfer transfer, String database, String sourceLocation) {
+    static CompletableFuture<BackupHead> beginRun(
+            Transfer transfer, String database, String sourceLocation, boolean adoptsBackup) {
         StoreClient store = transfer.destination();
         return readHead(store.getStore(), store.getEnvironment(), KEY).thenCompose(previous -> {
             BackupFooter.Builder next = previous.map(head -> head.footer.toBuilder())
@@ -64,9 +65,10 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     "The destination holds a backup of %s; use another URI",
                     next.getDatabase().isEmpty() ? "the whole cluster" : "database '" + next.getDatabase() + "'");
             checkState(
-                    next.getSourceLocation().isEmpty()
+                    adoptsBackup
+                            || next.getSourceLocation().isEmpty()
                             || next.getSourceLocation().equals(sourceLocation),
-                    "The destination holds a backup of '%s', which is another copy of this cluster's store '%s'; use another URI",
+                    "The destination holds a backup of '%s', which is another copy of this cluster's store '%s'; use another URI, or pass --adopt if you have moved the store",
                     next.getSourceLocation(),
                     sourceLocation);
             return store.readObject(ClusterIdentity.KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)

@@ -350,8 +350,9 @@ public final class Shard {
                         .noneMatch(extent -> StreamLayout.isZonal(extent.getStreamId()))) {
             return CompletableFuture.completedFuture(null);
         }
-        context.streams().requestEndAtShutdown();
-        return leader.writeFinalCheckpoint().exceptionally(error -> {
+        CompletableFuture<Void> checkpoint = leader.writeFinalCheckpoint();
+        context.streams().requestEndAtShutdown(checkpoint);
+        return checkpoint.exceptionally(error -> {
             LOGGER.warn(
                     "Shard {} still needs its zonal log: {}",
                     log.shard(),

@@ -42,14 +42,19 @@ final class StreamTrimmer {
         }
     }
 
-    /** Completes when the record is trimmed to the durable slot, or at a timeout. Other stopping nodes may have to checkpoint first. */
-    CompletableFuture<Void> trimAllSlots() {
+    /** Returns whether the record was trimmed to the durable slot before a timeout. Other stopping nodes may have to checkpoint first. */
+    CompletableFuture<Boolean> trimAllSlots() {
         long startNanos = store.getEnvironment().nanoTime();
         return Futures.repeatWhile(
-                () -> raiseTrimSlot()
-                        .thenApply(ignored -> publisher.getRecord().trimSlot() < writer.getDurableSlot()
-                                && store.getEnvironment().nanoTime() - startNanos < FINAL_TRIM_TIMEOUT_NANOS),
-                task -> store.getEventLoop().schedule(FINAL_ROUND_DELAY_NANOS, task));
+                        () -> raiseTrimSlot()
+                                .thenApply(ignored -> !isTrimmed()
+                                        && store.getEnvironment().nanoTime() - startNanos < FINAL_TRIM_TIMEOUT_NANOS),
+                        task -> store.getEventLoop().schedule(FINAL_ROUND_DELAY_NANOS, task))
+                .thenApply(ignored -> isTrimmed());
+    }
+
+    private boolean isTrimmed() {
+        return publisher.getRecord().trimSlot() >= writer.getDurableSlot();
     }
 
     private CompletableFuture<Void> raiseTrimSlot() {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,9 @@ public final class Streams {
     private final StreamOptions options;
     private final StreamCollector collector;
     private final RedundancyMonitor redundancy;
+    private final AtomicInteger missingCheckpointCount = new AtomicInteger();
     private volatile boolean endsStreamAtShutdown;
+    private volatile boolean hasLeftZones;
     private volatile BooleanSupplier hasLegacyPeer = () -> false;
 
     // Confined to the readers' event loop.
@@ -75,7 +78,9 @@ public final class Streams {
     }
 
     /** Tells {@link #shutDown} that a root will keep naming this process's stream. */
-    public void requestEndAtShutdown() {
+    public void requestEndAtShutdown(CompletableFuture<Void> finalCheckpoint) {
+        missingCheckpointCount.incrementAndGet();
+        finalCheckpoint.thenRun(missingCheckpointCount::decrementAndGet);
         endsStreamAtShutdown = true;
     }
 
@@ -89,12 +94,18 @@ public final class Streams {
         readerStore.getEventLoop().schedule(SHUTDOWN_TIMEOUT_NANOS, () -> result.complete(null));
         writerFactory
                 .trimLatestStream()
-                .thenCompose(ignored -> {
+                .thenCompose(isTrimmed -> {
                     current.stopWriting("the node stops");
-                    return sealOwnStream(current);
+                    return sealOwnStream(current)
+                            .thenRun(() -> hasLeftZones = isTrimmed || !StreamLayout.isZonal(current.getStreamId()));
                 })
-                .whenComplete((endSlot, error) -> result.complete(null));
+                .whenComplete((ignored, error) -> result.complete(null));
         return result;
+    }
+
+    /** Returns whether this process has left shards without a successor, and {@link #shutDown} has not moved their log out of the zones. */
+    public boolean needsZones() {
+        return endsStreamAtShutdown && (!hasLeftZones || missingCheckpointCount.get() > 0);
     }
 
     /** Returns whether this process has seen a zone fail, and the failure of another could still lose data or a shard. */

@@ -17,6 +17,8 @@ import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.storage.FingerprintedStore;
+import io.varve.storage.ForwardingObjectStore;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.Testbed;
 import java.time.Duration;
@@ -27,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,18 +112,44 @@ class BackupDestinationTest extends BackupTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"", DATABASE})
     void copyThatContinuesTheBackupDoesNotReplaceIt(String scope) {
-        Consumer<String> backUpFrom = uri -> fixture.environment.await(Backup.createBackup(
-                fixture.connectStore(),
+        backUpFrom("s3://production/varve?region=eu-west-1", "monday", scope, /* adoptsBackup= */ false);
+
+        assertThatThrownBy(() -> backUpFrom("s3://staging/varve", "monday", scope, /* adoptsBackup= */ false))
+                .hasMessageContaining("holds a backup of 's3://production/varve");
+        assertThatThrownBy(() -> backUpFrom("s3://production/varve", "tuesday", scope, /* adoptsBackup= */ false))
+                .hasMessageContaining("another copy");
+        backUpFrom("s3://production/varve/?endpoint=http://gateway:9000", "monday", scope, /* adoptsBackup= */ false);
+    }
+
+    @Test
+    void movedStoreAdoptsTheBackupOnce() {
+        backUpFrom("s3://old", "monday", "", /* adoptsBackup= */ false);
+        backUpFrom("s3://new", "tuesday", "", /* adoptsBackup= */ true);
+        backUpFrom("s3://new", "tuesday", "", /* adoptsBackup= */ false);
+
+        assertThatThrownBy(() -> backUpFrom("s3://old", "monday", "", /* adoptsBackup= */ false))
+                .hasMessageContaining("another copy");
+    }
+
+    private void backUpFrom(String uri, String fingerprint, String scope, boolean adoptsBackup) {
+        final class Source extends ForwardingObjectStore implements FingerprintedStore {
+            Source() {
+                super(fixture.connectStore());
+            }
+
+            @Override
+            public CompletableFuture<String> readFingerprint(String key) {
+                return CompletableFuture.completedFuture(fingerprint);
+            }
+        }
+        fixture.environment.await(Backup.createBackup(
+                new Source(),
                 uri,
+                adoptsBackup,
                 backupTestbed.connectStore("backup"),
                 scope,
                 fixture.environment,
                 newProgress()));
-        backUpFrom.accept("s3://production/varve?region=eu-west-1");
-
-        assertThatThrownBy(() -> backUpFrom.accept("s3://staging/varve?region=eu-west-1"))
-                .hasMessageContaining("holds a backup of 's3://production/varve'");
-        backUpFrom.accept("s3://production/varve/?endpoint=http://gateway:9000");
     }
 
     @Test

@@ -3,9 +3,15 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.stream.StreamLayout;
+import io.varve.server.Node;
+import io.varve.simulator.FaultKind;
 import io.varve.simulator.LatencyProfile;
+import io.varve.simulator.Operation;
 import io.varve.testkit.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,5 +41,23 @@ class CleanStopTest extends ScenarioTestBase {
 
         await(newCommit(database, "b").commitAsync());
         assertThat(readTable()).containsExactly("a", "b");
+    }
+
+    @Test
+    void lastNodeReportsThatItsCheckpointDidNotFinish() {
+        cluster.addZones(() -> LatencyProfile.EXPRESS);
+        restartCluster();
+        List<Node> nodes = cluster.getNodes().stream().map(cluster::getNode).toList();
+        storeFaults.addRule(
+                FaultKind.HANG,
+                () -> Duration.ofMinutes(1),
+                request -> request.key().contains("/index/") && request.operation() != Operation.GET);
+        await(newCommit(database, "a").commitAsync());
+
+        cluster.getNodes().forEach(SimulatedProcess::terminate);
+        runSeconds(15);
+
+        assertThat(cluster.getNodes()).noneMatch(SimulatedProcess::isAlive);
+        assertThat(nodes).anyMatch(Node::needsZones);
     }
 }

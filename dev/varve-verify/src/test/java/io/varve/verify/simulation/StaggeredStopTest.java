@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.client.VarveClient;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
+import io.varve.server.Node;
 import io.varve.server.NodeOptions;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,12 +41,14 @@ class StaggeredStopTest {
                         index -> environment.await(ScenarioTestBase.newCommit(client.getDatabase("tenant" + index), "a")
                                 .commitAsync()));
 
+        List<Node> nodes = cluster.getNodes().stream().map(cluster::getNode).toList();
         for (SimulatedProcess node : cluster.getNodes()) {
             node.terminate();
             environment.runFor(Duration.ofMillis(intervalMillis));
         }
         environment.runFor(Duration.ofSeconds(15));
         assertThat(cluster.getNodes()).noneMatch(SimulatedProcess::isAlive);
+        assertThat(nodes).noneMatch(Node::needsZones);
         IntStream.range(0, SimulatedZones.URIS.size()).forEach(zones::emptyZone);
 
         FsckReport report = environment.await(Fsck.checkStore(cluster.getStoredObjects(), environment));
