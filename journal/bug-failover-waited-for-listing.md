@@ -12,7 +12,7 @@ S15 made every walk wait for all pages of a listing.
 
 ## Fix
 
-The stream record already covers all but the last 100 ms. Where the writer maintains it, a listing is abandoned at its second page or after 2 s, and 24 slots after the gap are read instead.
+The stream record already covers all but the last 100 ms. Where the writer maintains it, a listing is abandoned at its second page, after 2 s or when it fails, and 24 slots after the gap are read instead. The first attempt missed failures within those 2 s, as a review showed.
 They reveal any run of up to 16 lost slots before an intact one that declares them, and a longer run if as many intact slots follow.
 
 A limit on how far a writer may run ahead of its record would make that exact. It was rejected, because it needs hundreds of reads, and one slow key would then stall every commit.

@@ -326,16 +326,19 @@ public final class StreamReader {
     private CompletableFuture<TailListing> listSegments(StoreClient parent) {
         StoreClient source = parent.newChild(store.getEventLoop());
         CompletableFuture<TailListing> result = new CompletableFuture<>();
-        Runnable abandonListing = () -> loadRecord().thenRun(() -> {
-            if (getRecord().tracksDurableSlot()) {
+        Supplier<CompletableFuture<Void>> abandonListing = () -> loadRecord().thenRun(() -> {
+            if (getRecord().tracksDurableSlot() && !StreamLayout.isZonal(streamId)) {
                 result.complete(TailListing.newAbandonedListing());
             }
         });
-        if (!StreamLayout.isZonal(streamId)) {
-            Cancellable timer = store.getEventLoop().schedule(LISTING_TIMEOUT_NANOS, abandonListing);
-            result.whenComplete((listing, error) -> timer.cancel());
-        }
-        Futures.propagateResult(TailListing.listStream(source, streamId, () -> durableSlot, abandonListing), result);
+        Cancellable timer = store.getEventLoop().schedule(LISTING_TIMEOUT_NANOS, abandonListing::get);
+        result.whenComplete((listing, error) -> timer.cancel());
+        Futures.propagateResult(
+                TailListing.listStream(source, streamId, () -> durableSlot, abandonListing::get)
+                        .exceptionallyCompose(
+                                error -> (source.isClosed() ? CompletableFuture.allOf() : abandonListing.get())
+                                        .thenCompose(ignored -> CompletableFuture.failedFuture(error))),
+                result);
         return result.thenApply(listing -> {
             if (listing.isAbandoned()) {
                 source.close();

@@ -12,6 +12,8 @@ import io.varve.engine.stream.StreamRecord;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
+import io.varve.simulator.FaultKind;
+import io.varve.simulator.Operation;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
@@ -216,6 +218,24 @@ final class LostSegmentTest extends StreamTestBase {
         runSeconds(5);
 
         assertThat(takeover).isCompleted();
+    }
+
+    @Test
+    void failoverSurvivesFailedListings() {
+        first.holdCheckpoints();
+        commitBlocks(3);
+        runSeconds(1);
+        first.process.kill();
+        cluster.getStore()
+                .getFaults()
+                .addRule(
+                        FaultKind.INTERNAL_ERROR,
+                        () -> Duration.ZERO,
+                        request -> request.operation() == Operation.LIST);
+
+        second.takeOver(0);
+
+        assertThat(second.commitBlock(0)).isEqualTo(4);
     }
 
     @Test
