@@ -28,6 +28,9 @@ final class Evictor {
     /** After this long, even the risk of overloading the rest is better than waiting. */
     static final long MAX_IMPAIRMENT_MILLIS = 8000;
 
+    /** The time in which the planner's moves must relieve an overloaded outlier. */
+    private static final long RELIEF_TIMEOUT_MILLIS = 5000;
+
     private static final long RETRY_MILLIS = 500;
 
     /** A node is evicted once the store has worked for this node for so long in all, whatever delays it had in between. */
@@ -106,8 +109,8 @@ final class Evictor {
         }
         outliers.stream()
                 .filter(entry -> placement.getNodeWeight(entry.node.getId()) > 0 && isJudged.test(entry.node.getId()))
-                .filter(entry ->
-                        entry.degradedMillis >= MIN_OUTLIER_MILLIS || entry.outlierMillis >= MAX_IMPAIRMENT_MILLIS)
+                .filter(entry -> entry.degradedMillis >= MIN_OUTLIER_MILLIS
+                        || entry.outlierMillis >= entry.getReliefDelayMillis() + RELIEF_TIMEOUT_MILLIS)
                 .max(Comparator.comparingLong(NodeReports.Entry::getDelayMillis))
                 .ifPresent(this::evictOutlier);
     }

@@ -27,6 +27,14 @@ final class NodeReports {
     /** A smaller difference is noise, or costs less than a change of leaders. */
     private static final long OUTLIER_MARGIN_MILLIS = 75;
 
+    /** Outlasts the backlog of a takeover. */
+    private static final long MIN_RELIEF_DELAY_MILLIS = 3000;
+
+    private static final long MAX_RELIEF_DELAY_MILLIS = 18_000;
+
+    /** The mean of a shard's load needs about this long to forget a backlog. */
+    private static final long LOAD_DECAY_MILLIS = 6000;
+
     /** What is known of one node. Each duration is 0 unless its condition holds now. */
     final class Entry {
         final NodeDescriptor node;
@@ -36,6 +44,9 @@ final class NodeReports {
 
         /** Since its overload began, while its wait has stayed above half of the threshold. Batching makes that wait oscillate. */
         long saturatedMillis;
+
+        /** The most nodes that were overloaded at once while it was saturated. It is kept until its load has decayed. */
+        long peakOverloadedCount;
 
         /** As an outlier that is not merely overloaded by its load. The rate of a saturated node can fall briefly. */
         long degradedMillis;
@@ -47,6 +58,7 @@ final class NodeReports {
         private long roundTripMillis;
         private long sendMillis = -POLL_INTERVAL_MILLIS;
         private long replyMillis = -MAX_AGE_MILLIS;
+        private long lastSaturatedMillis;
         private boolean isPending;
         private boolean isProbing;
 
@@ -59,6 +71,13 @@ final class NodeReports {
 
         boolean isCurrent() {
             return loop.getUptimeMillis() - replyMillis < MAX_AGE_MILLIS;
+        }
+
+        /** Returns how long it is saturated before it gives shards away. An overload of many nodes probably passes, and moves would add to it. */
+        long getReliefDelayMillis() {
+            return (long) Math.min(
+                    MAX_RELIEF_DELAY_MILLIS,
+                    MIN_RELIEF_DELAY_MILLIS * Math.pow(2, Math.max(0, (double) peakOverloadedCount - 1)));
         }
 
         /** Estimates the latency of a commit on this node. */
@@ -116,6 +135,15 @@ final class NodeReports {
             }
         }
 
+        private void recordOverloadedCount(long overloadedCount) {
+            if (saturatedMillis > 0) {
+                lastSaturatedMillis = loop.getUptimeMillis();
+                peakOverloadedCount = Math.max(peakOverloadedCount, overloadedCount);
+            } else if (loop.getUptimeMillis() - lastSaturatedMillis >= LOAD_DECAY_MILLIS) {
+                peakOverloadedCount = 0;
+            }
+        }
+
         private void classifyNode(long elapsedMillis, long medianWaitNanos) {
             // The few writes of an idle node may all have gone to one slow key.
             long delayMillis = getDelayMillis() - (report.getWriting() ? 0 : report.getStoreWriteMs());
@@ -164,6 +192,10 @@ final class NodeReports {
         entries.values().forEach(Entry::pollNode);
         long medianWaitNanos = findMedian(null, Entry::getWaitNanos, 0);
         entries.values().forEach(entry -> entry.classifyNode(elapsedMillis, medianWaitNanos));
+        long overloadedCount = entries.values().stream()
+                .filter(entry -> entry.overloadedMillis > 0)
+                .count();
+        entries.values().forEach(entry -> entry.recordOverloadedCount(overloadedCount));
     }
 
     Collection<Entry> getEntries() {

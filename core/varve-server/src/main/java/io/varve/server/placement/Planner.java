@@ -36,10 +36,8 @@ final class Planner {
     /** How long a node must be calm before it receives shards, and again after each move. */
     private static final long CALM_MILLIS = 500;
 
-    /** Outlasts the backlog of a takeover. */
-    private static final long OVERLOAD_MILLIS = 3000;
-
-    private static final int MAX_OVERLOAD_FACTOR = 4;
+    /** A backlog does not explain a higher ratio between the weights of two nodes. */
+    private static final int MAX_BACKLOG_FACTOR = 2;
 
     /** An overloaded node keeps this fraction of its weight. */
     private static final double RELIEF_FACTOR = 0.8;
@@ -150,14 +148,9 @@ final class Planner {
         return loop.getUptimeMillis() - lastRequiredMillis < STAY_MILLIS ? members : leaderSet.getRequiredMembers();
     }
 
-    /** When many nodes are overloaded, the cause is probably common and passes, and moves would add to it. */
     private boolean isOverloaded(String id) {
         NodeReports.Entry entry = reports.findEntry(id);
-        long count = reports.getEntries().stream()
-                .filter(other -> other.overloadedMillis > 0)
-                .limit(MAX_OVERLOAD_FACTOR)
-                .count();
-        return entry != null && entry.saturatedMillis >= OVERLOAD_MILLIS * Math.max(1, count);
+        return entry != null && entry.saturatedMillis >= entry.getReliefDelayMillis();
     }
 
     /** Even a cold process can serve idle shards. */
@@ -177,10 +170,19 @@ final class Planner {
         return placement.isIdle()
                 || (donor != null
                         && donor.isCurrent()
+                        && !mayHaveBacklog(donor, pair.target(), placement)
                         && (donor.calmMillis > 0
                                 || !movingIds.contains(pair.donor().getId()))
                         && !movingIds.contains(pair.target().getId())
                         && mayReceive(pair.target().getId(), placement));
+    }
+
+    /** After an overload of several nodes, the clients' backlog raises their loads for some seconds, which no move should follow. */
+    private boolean mayHaveBacklog(NodeReports.Entry donor, NodeDescriptor target, Placement placement) {
+        String donorId = donor.node.getId();
+        return donor.peakOverloadedCount > 1
+                && !isOverloaded(donorId)
+                && placement.getNodeWeight(donorId) < MAX_BACKLOG_FACTOR * placement.getNodeWeight(target.getId());
     }
 
     /** Far below its target load, a node's load may double with each move. */
