@@ -18,8 +18,11 @@ values. With the refusal, a wrong clock gives either a refusal or the reading by
 **Mistake.** The first version also refused an append whose table had been replaced by one with the same names, which the model test found. A name now counts as taken only if
 the table still has the earlier column, renamed or dropped. The model accepts that refusal for the columns that it drops and adds again.
 
-**Limits.** A change within the latency of that read counts as earlier than the call, as it does for a write that reads the table first. So does a change
-that restores exactly the remembered schema, because the commit then has no conflict.
+**Review.** An independent review showed on a slow link that the age omits the latency of its own request. The suggestion was to subtract the age at the reply, which would refuse
+valid appends that begin just after a swap. The client's clock now decides within that request's duration, and is ignored beyond it. `BatchAppendTest.followsRenameWithinLatencyOfItsReads` shows it.
+
+**Limits.** With a client's clock that is ahead, a change within that latency still counts as earlier than the call. So does a change that restores exactly the remembered schema, because
+the commit then has no conflict, and one before the first read of a Java append of several blocks. Each overlaps the call, and the result is that of an append just after it.
 
 **Test.** `RunningWriteTest`, `test_schema_changes.py` and `SnapshotTest.selectsVersionByAge`.
 

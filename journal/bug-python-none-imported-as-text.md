@@ -9,6 +9,8 @@
 
 **Alternative.** Exporting such a value as JSON would lose the difference between the two nulls of a nested `JSON` value.
 
+**Review.** An independent review found that an export did not quote `nan`, a vertical tab and `nan`, because Java and DuckDB differ on `\s`. The pattern now lists its characters.
+
 **Test.** `ExactImportTest.refusesUnquotedPythonValue`. `restoresTextThatResemblesPythonFromCsvExport` replaces a test that required the old reading.
 
 **Cost.** An earlier export with such a string is refused until it is quoted. A CSV export rebuilds nested values that have strings. Speed was not measured.

@@ -1,6 +1,7 @@
 """Appends beside changes of their table's columns."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from decimal import Decimal
@@ -10,7 +11,9 @@ import pytest
 from local_cluster import LocalCluster
 
 import varve
+from varve._append import Append
 from varve._job import Job
+from varve.v1.service_pb2 import Request, Response
 
 SWAP = ["rename-column a c", "rename-column b a", "rename-column c b"]
 
@@ -57,7 +60,7 @@ def delay_append(cluster: LocalCluster, database: varve.Database, monkeypatch: p
 
         async def call_after_changes(*arguments: object) -> object:
             monkeypatch.setattr(Job, method_name, method)
-            # A change within the latency of one read counts as earlier than the call.
+            # The age of the call alone then dates the changes.
             await asyncio.sleep(1)
             await asyncio.to_thread(change_columns, cluster, database, changes)
             return await method(*arguments)
@@ -122,6 +125,32 @@ def test_running_append_reaches_new_table_with_its_names(
     delay_append("send_attempt", ["drop", "create c=BIGINT"])
     database.get_table("events").append({"c": [3]})
     assert read_first_column(database) == [3]
+
+
+def test_refuses_append_after_swap_within_latency_of_its_reads(
+    database: varve.Database, delay_append: AppendDelayer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send_read = Append._send_read
+
+    async def send_delayed_read(append: Append, request: Request) -> Response:
+        await asyncio.sleep(request.get_snapshot.as_of_age_ms / 1000)
+        return await send_read(append, request)
+
+    monkeypatch.setattr(Append, "_send_read", send_delayed_read)
+    delay_append("send_attempt", SWAP)
+    with pytest.raises(varve.RejectedError, match="took the name 'a'"):
+        database.get_table("events").append({"a": [3], "b": [4]})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The commit names the current metadata, and so applies")
+def test_running_append_notices_swap_back_to_cached_schema(
+    cluster: LocalCluster, database: varve.Database, delay_append: AppendDelayer
+) -> None:
+    change_columns(cluster, database, SWAP)
+    delay_append("send_attempt", SWAP)
+    with contextlib.suppress(varve.RejectedError):
+        database.get_table("events").append({"a": [3], "b": [4]})
+    assert 3 not in read_first_column(database)
 
 
 def test_append_after_swap_uses_new_names(cluster: LocalCluster, database: varve.Database) -> None:

@@ -76,6 +76,7 @@ class Append:
 
     def __init__(self, job: Job, cache: MetadataCache, commit: Commit, frame: Frame) -> None:
         self._start_time = time.monotonic()
+        self._start_time_ms = time.time_ns() // 1_000_000
         self._table = commit.changes[0].table
         self._cached_state = cache.get_state(job.database, self._table)
         rows = convert_frame(frame)
@@ -300,14 +301,23 @@ class Append:
     async def _read_table_at_start(self) -> _TableState:
         """Returns the table at the start of the call, or the cached one if that version has expired."""
         try:
-            snapshot = GetSnapshot(as_of_age_ms=int((time.monotonic() - self._start_time) * 1000))
-            version = (await self._send_read(Request(get_snapshot=snapshot))).snapshot.version
+            version = await self._find_start_version()
             return await self._read_table(version) if version < self._state.version else self._state
         except VersionExpiredError:
             return self._cached_state
         except (NotFoundError, InvalidRequestError):
             # No typed table had this name then.
             return _TableState()
+
+    async def _find_start_version(self) -> int:
+        """The age omits the latency of its own request. This host's clock corrects that, by at most that duration."""
+        send_time = time.monotonic()
+        selector = GetSnapshot(as_of_age_ms=int((send_time - self._start_time) * 1000))
+        snapshot = (await self._send_read(Request(get_snapshot=selector))).snapshot
+        if 0 < snapshot.commit_time_ms - self._start_time_ms <= (time.monotonic() - send_time) * 1000:
+            selector = GetSnapshot(as_of_time_ms=self._start_time_ms)
+            snapshot = (await self._send_read(Request(get_snapshot=selector))).snapshot
+        return snapshot.version
 
     async def _read_table(self, version: int) -> _TableState:
         try:

@@ -27,7 +27,7 @@ public final class ArrowRows {
      * text of a nested value, such a string must have quotes.
      */
     public static final String PYTHON_VALUE_PATTERN =
-            "(?s)(None|nan|NaT|<NA>)(\\s+(None|nan|NaT|<NA>)(\\s.*)?|\\s+b?['\"].*)?|b['\"].*['\"]|np\\.\\w+\\(.*";
+            "(?s)(None|nan|NaT|<NA>)([ \\r\\n]+(None|nan|NaT|<NA>)([ \\r\\n].*)?|[ \\r\\n]+b?['\"].*)?|b['\"].*['\"]|np\\.\\w+\\(.*";
 
     static final DictionaryProvider NO_DICTIONARIES = new DictionaryProvider.MapDictionaryProvider();
 

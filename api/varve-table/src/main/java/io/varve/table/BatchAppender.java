@@ -16,6 +16,7 @@ import io.varve.client.VersionExpiredException;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,8 @@ final class BatchAppender {
     private final Database database;
     private final String table;
     private volatile @Nullable AppendTarget lastTarget;
+
+    private record CallStart(Instant time, Stopwatch timer) {}
 
     BatchAppender(Database database, String table) {
         this.database = database;
@@ -75,7 +78,7 @@ final class BatchAppender {
 
     private CompletableFuture<CommitResult> startAppend(
             Job job, VectorSchemaRoot rows, WriteOptions options, boolean isBlocking) {
-        Stopwatch callTimer = Stopwatch.createStarted();
+        CallStart callStart = new CallStart(Instant.now(), Stopwatch.createStarted());
         AppendTarget rememberedTarget = lastTarget;
         boolean isRemembered =
                 rememberedTarget != null && rememberedTarget.arrowSchema().equals(rows.getSchema());
@@ -94,7 +97,7 @@ final class BatchAppender {
                     job,
                     options,
                     isBlocking,
-                    callTimer,
+                    callStart,
                     target,
                     isRemembered,
                     BlockBuilder.encodeBlocks(rows, target.storedColumns(), allocator));
@@ -115,7 +118,7 @@ final class BatchAppender {
         private final Job job;
         private final WriteOptions options;
         private final boolean isBlocking;
-        private final Stopwatch callTimer;
+        private final CallStart callStart;
         private final AppendTarget firstTarget;
         private final boolean isRemembered;
         private final List<EncodedBlock> blocks;
@@ -124,14 +127,14 @@ final class BatchAppender {
                 Job job,
                 WriteOptions options,
                 boolean isBlocking,
-                Stopwatch callTimer,
+                CallStart callStart,
                 AppendTarget firstTarget,
                 boolean isRemembered,
                 List<EncodedBlock> blocks) {
             this.job = job;
             this.options = options;
             this.isBlocking = isBlocking;
-            this.callTimer = callTimer;
+            this.callStart = callStart;
             this.firstTarget = firstTarget;
             this.isRemembered = isRemembered;
             this.blocks = blocks;
@@ -197,8 +200,7 @@ final class BatchAppender {
 
         /** The names of the rows are those of the table at the start of the call, or the remembered ones if that has expired. */
         private CompletableFuture<AppendTarget> selectTarget(TableSnapshot latest) {
-            Duration callAge = callTimer.elapsed();
-            return startCall(() -> database.getSnapshotByAge(callAge), () -> database.getSnapshotByAgeAsync(callAge))
+            return findStartSnapshot()
                     .thenCompose(start -> start.getVersion() < latest.getVersion()
                             ? readTable(start)
                             : CompletableFuture.completedFuture(latest))
@@ -215,6 +217,23 @@ final class BatchAppender {
                             return rememberTarget(latest);
                         }
                         throw new CompletionException(cause);
+                    });
+        }
+
+        /** The age omits the latency of its own request. This host's clock corrects that, by at most the request's duration. */
+        private CompletableFuture<Snapshot> findStartSnapshot() {
+            Duration callAge = callStart.timer().elapsed();
+            Instant startTime = callStart.time();
+            return startCall(() -> database.getSnapshotByAge(callAge), () -> database.getSnapshotByAgeAsync(callAge))
+                    .thenCompose(snapshot -> {
+                        Instant maxCommitTime =
+                                startTime.plus(callStart.timer().elapsed().minus(callAge));
+                        return snapshot.getCommitTime().isAfter(startTime)
+                                        && !snapshot.getCommitTime().isAfter(maxCommitTime)
+                                ? startCall(
+                                        () -> database.getSnapshot(startTime),
+                                        () -> database.getSnapshotAsync(startTime))
+                                : CompletableFuture.completedFuture(snapshot);
                     });
         }
 

@@ -382,6 +382,7 @@ class ExactImportTest extends TableCommandTestBase {
                 "MAP {'None': ['nan']::VARCHAR[1], 'None,': NULL}",
                 "['None'::BLOB, 'a\\x27b,'::BLOB, '\\xFF'::BLOB]",
                 "['None'::ENUM('None')]",
+                "['nan' || chr(11) || 'nan']",
                 "MAP {['None']: union_value(text := 'None')}"
             })
     void restoresTextThatResemblesPythonFromCsvExport(String value) {

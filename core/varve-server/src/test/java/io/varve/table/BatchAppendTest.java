@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitResult;
@@ -23,11 +24,13 @@ import io.varve.protocol.v1.Request;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.storage.memory.MemoryObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.arrow.memory.BufferAllocator;
@@ -125,6 +128,28 @@ class BatchAppendTest {
         assertThat(operations).containsExactly(Request.OperationCase.COMMIT);
         assertThat(readColumn("a")).containsExactly("null", "2", "3");
         assertThat(readColumn("b")).containsExactly("1", "null", "null");
+    }
+
+    @Test
+    void followsRenameWithinLatencyOfItsReads() {
+        appendValue(table, "a", "1", WriteOptions.DEFAULT);
+        CompletableFuture<Void> rename = new CompletableFuture<>();
+        beforeRequest = request -> request.hasCommit()
+                        && request.getCommit().getChanges(0).getAddedBlocksCount() > 0
+                ? rename
+                : new CompletableFuture<>()
+                        .completeOnTimeout(true, request.getGetSnapshot().getAsOfAgeMs(), TimeUnit.MILLISECONDS);
+
+        try (VectorSchemaRoot rows = createRows("a", "2")) {
+            CompletableFuture<?> append = table.appendAsync(rows, WriteOptions.DEFAULT);
+            // Commit times have milliseconds.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+            table.renameColumn("a", "b", WriteOptions.DEFAULT);
+            rename.complete(null);
+            append.join();
+        }
+
+        assertThat(readColumn("b")).containsExactly("1", "2");
     }
 
     @Test

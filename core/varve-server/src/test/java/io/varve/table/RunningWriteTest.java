@@ -160,7 +160,7 @@ class RunningWriteTest extends TransactionTestBase {
     private void runDuringNextCommit(Runnable changes, boolean expiresHistory) {
         holdCommits(new FutureTask<>(
                 () -> {
-                    // A change within the latency of one read counts as earlier than the call.
+                    // The age of the call alone then dates the changes.
                     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
                     changes.run();
                     if (expiresHistory) {
