@@ -85,6 +85,15 @@ class StoreIdentityTest {
             CommandResult.runCommand(
                             command, "--cluster-id", client.getClusterStatus().clusterId())
                     .assertExitCode(0);
+            for (String read : List.of("fsck", "db list")) {
+                String suffix = " " + read + " --store " + directory.toUri();
+                CommandResult.runCommand(Splitter.on(' ').splitToList("--cluster-id 0123456789abcdef" + suffix))
+                        .assertExitCode(1);
+                CommandResult.runCommand(Splitter.on(' ')
+                                .splitToList("--cluster-id "
+                                        + client.getClusterStatus().clusterId() + suffix))
+                        .assertExitCode(0);
+            }
         }
     }
 

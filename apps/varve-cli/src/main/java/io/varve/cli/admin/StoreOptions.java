@@ -14,6 +14,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +33,7 @@ final class StoreOptions {
 
     URI findStoreUri() {
         if (storeUri != null) {
+            cluster.checkClusterId(() -> openStore(Objects.requireNonNull(storeUri)));
             return storeUri;
         }
         try (VarveClient client = cluster.openClient()) {

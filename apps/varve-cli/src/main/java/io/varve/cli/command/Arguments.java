@@ -15,7 +15,7 @@ import picocli.CommandLine.TypeConversionException;
 public final class Arguments {
     /** A wrapper script may put these before every command, so commands that lack them ignore them there. */
     private static final List<String> UNIVERSAL_OPTIONS =
-            List.of("--output", "--endpoints", "--timeout", "--cacert", "--token-file");
+            List.of("--output", "--endpoints", "--cluster-id", "--timeout", "--cacert", "--token-file");
 
     private static final String STORE_OPTION = "--store";
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;

@@ -1,16 +1,21 @@
 package io.varve.cli.command;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import io.varve.client.VarveClient;
 import io.varve.client.internal.call.OperationFactory;
 import io.varve.node.options.CredentialOptions;
+import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.server.StoreReader;
+import io.varve.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -29,7 +34,7 @@ public final class ClusterOptions {
             names = "--cluster-id",
             paramLabel = "ID",
             defaultValue = "${env:VARVE_CLUSTER_ID:-}",
-            description = "Refuses nodes of any other cluster. Default: VARVE_CLUSTER_ID.")
+            description = "Refuses the nodes or the store of any other cluster. Default: VARVE_CLUSTER_ID.")
     private String clusterId = "";
 
     @Option(
@@ -80,6 +85,24 @@ public final class ClusterOptions {
                 return operations.startRead(request).getResponse().join();
             } finally {
                 operations.close();
+            }
+        }
+    }
+
+    /** Fails if {@code --cluster-id} names another cluster than the one in the store that {@code opener} returns. */
+    public void checkClusterId(Supplier<ObjectStore> opener) {
+        if (!clusterId.isEmpty()) {
+            try (ObjectStore store = opener.get();
+                    StoreReader reader = StoreReader.open(store, timeout)) {
+                String actual = reader.handle(Requests.newProbe(List.of()))
+                        .join()
+                        .getCluster()
+                        .getClusterId();
+                Preconditions.checkState(
+                        actual.equals(clusterId),
+                        "The store has cluster id %s, but --cluster-id is %s",
+                        actual,
+                        clusterId);
             }
         }
     }

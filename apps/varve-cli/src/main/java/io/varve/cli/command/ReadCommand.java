@@ -6,6 +6,7 @@ import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,7 @@ public abstract class ReadCommand extends Subcommand {
             }
             return;
         }
+        cluster.checkClusterId(() -> ObjectStores.open(Objects.requireNonNull(storeUri)));
         try (ObjectStore store = ObjectStores.open(storeUri);
                 StoreReader reader = StoreReader.open(store, cluster.getTimeout());
                 VarveClient client = cluster.newClientBuilder().handler(reader).build()) {
