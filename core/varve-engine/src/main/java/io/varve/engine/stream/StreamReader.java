@@ -326,17 +326,12 @@ public final class StreamReader {
     private CompletableFuture<TailListing> listSegments(StoreClient parent) {
         StoreClient source = parent.newChild(store.getEventLoop());
         CompletableFuture<TailListing> result = new CompletableFuture<>();
-        Supplier<CompletableFuture<Void>> abandonListing = () -> loadRecord().thenRun(() -> {
-            if (getRecord().tracksDurableSlot() && !StreamLayout.isZonal(streamId)) {
-                result.complete(TailListing.newAbandonedListing());
-            }
-        });
-        Cancellable timer = store.getEventLoop().schedule(LISTING_TIMEOUT_NANOS, abandonListing::get);
+        Cancellable timer = store.getEventLoop().schedule(LISTING_TIMEOUT_NANOS, () -> abandonListing(result));
         result.whenComplete((listing, error) -> timer.cancel());
         Futures.propagateResult(
-                TailListing.listStream(source, streamId, () -> durableSlot, abandonListing::get)
+                TailListing.listStream(source, streamId, () -> durableSlot, () -> abandonListing(result))
                         .exceptionallyCompose(
-                                error -> (source.isClosed() ? CompletableFuture.allOf() : abandonListing.get())
+                                error -> (source.isClosed() ? CompletableFuture.allOf() : abandonListing(result))
                                         .thenCompose(ignored -> CompletableFuture.failedFuture(error))),
                 result);
         return result.thenApply(listing -> {
@@ -345,6 +340,14 @@ public final class StreamReader {
             }
             advanceDurableSlot(listing.getDurableSlot());
             return listing;
+        });
+    }
+
+    private CompletableFuture<Void> abandonListing(CompletableFuture<TailListing> listing) {
+        return loadRecord().thenRun(() -> {
+            if (getRecord().tracksDurableSlot() && !StreamLayout.isZonal(streamId)) {
+                listing.complete(TailListing.newAbandonedListing());
+            }
         });
     }
 
