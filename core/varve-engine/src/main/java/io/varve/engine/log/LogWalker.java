@@ -110,7 +110,12 @@ final class LogWalker {
 
     /** Reads the missing sections of {@code extent} before the durable {@code endSlot}. The tail holds all earlier extents. */
     CompletableFuture<Void> readExtent(LogExtent extent, long endSlot) {
-        return readExtent(extent, endSlot, memory.newReplay());
+        // A takeover can overtake a walk. The tail has then forgotten its progress in extent, and would read it again
+        // (I4).
+        boolean isComplete = tail.getRoot().extents().stream()
+                .anyMatch(later ->
+                        later.getEpoch() > extent.getEpoch() && tail.getEndPosition() >= later.getFirstPosition());
+        return isComplete ? CompletableFuture.completedFuture(null) : readExtent(extent, endSlot, memory.newReplay());
     }
 
     /** If {@code replay} gets too little memory, the extent is read again after a wait for the measured amount. */
