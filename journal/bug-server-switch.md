@@ -13,17 +13,20 @@ so all are on one server, and a server that has the latest has all earlier write
 - It uses the connection of the write. After a change of a DNS record, old connections still lead to the old server.
 - A read-back settles a write (R1), so a read of an unconfirmed key is checked too.
 
+The first version replaced a marker only after the node's own writes. An independent review showed that an idle node then accepted an old disk, and 10 of 18 databases lost commits.
+Its reproduction waits for a marker that stays, so it was adapted: the old disk then got no commit, and none was lost.
+
 Rejected by argument: checking only each new connection, which misses an HTTP gateway. One shared counter, because MinIO locks a key for 30 s when a writer is cut off, which would stall every node.
 The stream record as the marker, because it is on only one server of a partitioned store. A slow marker key would stall all writes, so a listing hedges its read after 100 to 200 ms.
 
-**What no check can close.** A disk that has the node's latest marker lacks at most about a second of its writes, and passes. A node that starts on an old disk has only that disk as its input, which was a valid store once.
+**What no check can close.** A disk that has the node's latest marker lacks at most about a second of writes, and passes. A node that starts on an old disk has only that disk as its input, which was a valid store once.
 A gateway that alternates between two servers can send a write to one and its check to the other. In each case the store has broken its contract of durable writes.
 
 **Tests.** `SwitchedServerTest`: its three cases of an empty server failed without the fix, and that of an old disk waits for a marker, so it only timed out. It replaces the expected failure in `VerifiedServerTest`.
 `S3ResponseTest.leasedConnectionServesNoOtherRequest`, and a rule mutation.
 On real processes behind an HTTP gateway, a switch of 5 s to an empty server left all 162 commits unreadable before the fix, and an old disk got 41 acknowledged commits. With the fix, neither got any, and none was lost.
 
-**Cost.** Only for a node on S3 with an `endpoint`, which includes the simulator: one read after each write, listing and deletion, and one write, read and deletion a second for each server while it writes.
+**Cost.** Only for a node on S3 with an `endpoint`, which includes the simulator: one read after each write, listing and deletion, and one write, read and deletion a second for each server, even while it is idle.
 A node that cannot read cannot commit. A node that is killed leaves its markers, of one byte each.
 
 One node at 50 commits a second on the `s3` profile, in three alternating runs of 10 s. The later build also has other fixes:

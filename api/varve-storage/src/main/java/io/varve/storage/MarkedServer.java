@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** R30: withholds each reply that would confirm a write, a listing or a deletion, until a later read finds the {@link ServerMarker}. Thread-safe. */
 final class MarkedServer extends ForwardingObjectStore {
-    /** Only a node writes these keys. They hold no data, so an idle node does not rotate its marker for them. */
-    static final String NODE_PREFIX = "nodes/";
 
     /** Exceeds the writes that an adapter has in flight. */
     private static final int MAX_UNCONFIRMED_KEY_COUNT = 16_384;
@@ -72,9 +70,7 @@ final class MarkedServer extends ForwardingObjectStore {
                     if (result instanceof WriteResult.Applied) {
                         removeUnconfirmedKey(key);
                     }
-                    if (!key.startsWith(NODE_PREFIX)) {
-                        marker.scheduleRotation();
-                    }
+
                     return result;
                 });
     }

@@ -22,6 +22,9 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     /** Temporary keys, whose absence proves nothing. They need no verified layout, so a check of a store leaves no marker. */
     private static final String PROBE_PREFIX = "probe/";
 
+    /** Only a node writes these keys. */
+    private static final String NODE_PREFIX = "nodes/";
+
     /** A single server has no marker, so this immutable object identifies it. */
     private static final String CLUSTER_KEY = "cluster";
 
@@ -161,7 +164,7 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
 
     private CompletableFuture<WriteResult> runWrite(String key, Supplier<CompletableFuture<WriteResult>> write) {
         StoreKeys.checkKey(key);
-        return (key.startsWith(MarkedServer.NODE_PREFIX) ? nodeMarking : marking)
+        return (key.startsWith(NODE_PREFIX) ? nodeMarking : marking)
                 .runRequest(key, write)
                 .exceptionally(failure ->
                         StorageException.wrapFailure("Write of " + key, failure).toWriteResult());

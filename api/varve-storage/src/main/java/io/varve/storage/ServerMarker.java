@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R30: an object that only this process writes, on one server. It gets a new key after other writes, so an empty server and an
+ * R30: an object that only this process writes, on one server. It gets a new key each second, so an empty server and an
  * old copy of this one both lack it. Thread-safe.
  */
 final class ServerMarker {
@@ -32,8 +32,7 @@ final class ServerMarker {
     private final List<PendingRead> recentReads = new ArrayList<>();
     private @Nullable String nextKey;
     private long keyNumber;
-    private long lastRotationNanos = System.nanoTime();
-    private boolean isRotating;
+
     private boolean isHedgeScheduled;
     private boolean isClosed;
 
@@ -49,7 +48,9 @@ final class ServerMarker {
     }
 
     CompletableFuture<Void> createIfAbsent() {
-        return exists() ? CompletableFuture.allOf() : writeNextMarker();
+        return exists()
+                ? CompletableFuture.allOf()
+                : writeNextMarker().thenRun(() -> scheduleRotation(/* wasMissing= */ false));
     }
 
     /** Returns the reply to {@code request}. If it {@code needsCheck}, the same connection must first show the marker. */
@@ -83,14 +84,6 @@ final class ServerMarker {
         });
     }
 
-    /** Replaces the marker soon, so that no copy of the server from before this call has it. */
-    synchronized void scheduleRotation() {
-        if (exists() && !isRotating) {
-            isRotating = true;
-            scheduleTask(lastRotationNanos + ROTATION_INTERVAL_NANOS - System.nanoTime(), this::rotateMarker);
-        }
-    }
-
     CompletableFuture<Void> deleteMarker() {
         synchronized (this) {
             isClosed = true;
@@ -99,17 +92,25 @@ final class ServerMarker {
         return deleteObsoleteKeys();
     }
 
-    private void rotateMarker() {
-        if (exists()) {
-            writeNextMarker()
-                    .whenComplete((ignored, failure) -> finishRotation())
-                    .thenCompose(ignored -> deleteObsoleteKeys());
-        }
+    /** An idle node rotates too, because an old copy lacks the writes of other nodes. */
+    private void scheduleRotation(boolean wasMissing) {
+        scheduleTask(ROTATION_INTERVAL_NANOS, () -> {
+            if (exists()) {
+                (wasMissing ? checkMarker(server) : CompletableFuture.allOf())
+                        .thenCompose(ignored -> writeNextMarker())
+                        .whenComplete((ignored, failure) -> finishRotation(failure))
+                        .thenCompose(ignored -> deleteObsoleteKeys());
+            }
+        });
     }
 
-    private synchronized void finishRotation() {
-        isRotating = false;
-        lastRotationNanos = System.nanoTime();
+    private synchronized void finishRotation(@Nullable Throwable failure) {
+        boolean wasMissing = failure != null && failure.getCause() instanceof VerifiedServer.ReplacedServerException;
+        if (wasMissing) {
+            // The other server may have that key now.
+            nextKey = null;
+        }
+        scheduleRotation(wasMissing);
     }
 
     /** The previous marker proves that the new one is on the same server. A failed condition means that an earlier attempt applied. */

@@ -67,7 +67,7 @@ class SwitchedServerTest {
                                     .bytes())
                     .join();
         }
-        createObject("log/0");
+        // This node is idle, but others may write.
         gateway.firstDeletion.orTimeout(30, TimeUnit.SECONDS).join();
         gateway.server = oldDisk;
 
