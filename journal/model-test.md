@@ -46,3 +46,8 @@ The test first allowed a backup to fail under faults, and discarded the reason: 
 now a violation, with the command's output. We could not reproduce one: 314 backups in continuous loops succeeded, 130 of them with a checkpoint every 50 ms.
 The next run of 200 seeds kept the reasons, and three backups failed: a zone was down, and the others could not decide a slot until the stream's end was published (S10). A backup has since taken a new snapshot in that case
 (`SnapshotRetry`). The rates agree, so this probably explains the first two, but their output is lost.
+
+## Seeds during the fixes of 0.4.0
+
+23 seeds ran on one core, in 45 to 401 s each, on three successive builds. No backup failed. Three seeds failed on a new check of appends: "Another column took the name", where the model had reused no name within one table.
+They passed once a replaced table no longer counted as taking a name. A seed does not replay its timing, so that is weak evidence.
