@@ -21,6 +21,8 @@ The record is for each setting, and an equal value passes, so that workers that 
 An independent review then showed on real processes that a stall can hold the read of the position itself, until after the later change. A setting now records its shard time too, which
 is compared with `run_start` as for a drop. The requests of all shards carry the start of their call.
 
+That comparison also needed the times of day to agree, so a later caller whose clock was behind defeated it. Above a difference of 1 s, the shard time now decides alone.
+
 ## The other mutations
 
 A delayed commit, restore, database creation or tag creation can also apply after a later call. None of them removes a version, so each can be reverted, and commits and restores have

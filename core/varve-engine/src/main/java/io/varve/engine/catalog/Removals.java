@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Binds a drop, an expiry or a tag deletion to what existed when its call began (R19). */
 public final class Removals {
+    private static final long MAX_REPLY_DELAY_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     private Removals() {}
 
     /** Refuses {@code request} if it is a removal whose call began before the database was created or restored. */
@@ -74,11 +76,11 @@ public final class Removals {
                 && decision.getWallTime().getMinMillis() - startMillis > maxDelayMillis;
     }
 
-    /** A slow reply makes run_start too early, so the time of day must agree that the call preceded the creation. */
+    /** A slow reply makes run_start too early, so for a small difference the time of day must agree that the call preceded the creation. */
     static boolean hasLatePosition(Request request, long shardTimeMicros, long creationMillis) {
-        return request.hasRunStart()
-                && request.getRunStart().getShardTimeUs() < shardTimeMicros
-                && getIssueMillis(request) < creationMillis;
+        long delayMicros =
+                request.hasRunStart() ? shardTimeMicros - request.getRunStart().getShardTimeUs() : 0;
+        return delayMicros > MAX_REPLY_DELAY_MICROS || (delayMicros > 0 && getIssueMillis(request) < creationMillis);
     }
 
     /** The position of an empty log is zero. */

@@ -66,6 +66,19 @@ class DelayedPolicyTest {
         assertThat(leader.execute(delayedChange).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
     }
 
+    @Test
+    void changeThatReadsItsPositionLateDoesNotOverwriteOneFromAClockThatIsBehind() {
+        Request.Builder laterChange = newRetentionChange(LATER_RETENTION).setLogPosition(getLogPosition());
+        fixture.environment.runFor(Duration.ofSeconds(30));
+        Request.Builder stalledChange = newRetentionChange(Duration.ofSeconds(1));
+        fixture.environment.runFor(Duration.ofSeconds(3));
+        assertThat(leader.execute(laterChange).hasReceipt()).isTrue();
+
+        stalledChange.setLogPosition(getLogPosition()).getRunStartBuilder().setShardTimeUs(30_000_000);
+
+        assertThat(leader.execute(stalledChange).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+    }
+
     private long getLogPosition() {
         return leader.execute(fixture.newRequest().setGetLogPosition(GetLogPosition.getDefaultInstance()))
                 .getLogStatus()
