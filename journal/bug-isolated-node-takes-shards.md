@@ -38,4 +38,4 @@ If most nodes are killed at once, the others take over after about 4 s instead o
 | With the fixes of this release, also those of the log | 317, 325, 331 | 693, 784, 685 | 18, 1, 0.5 | 4.5, 4.5, 4.5 |
 | The same, without the majority rule and the planner's new threshold | 140 | 648 | 17.5 | 2.5 |
 
-The last row is one run. It suggests that the slowest commit and the late recovery have another cause, and that these two changes may explain the rest.
+The last row is one run. It suggests that the slowest commit and the late recovery have another cause, and that these two changes may explain the rest. [Later runs](bug-slower-recovery-from-crash.md) traced both.

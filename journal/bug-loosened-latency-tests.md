@@ -5,8 +5,8 @@ An independent review of the history found three limits that had been removed, o
 | Limit | State |
 |---|---|
 | 4 s after an overload of the store link, ten commits each take under 200 ms | [Fixed](bug-slow-recovery-of-store-link.md), and in `OverloadTest` again |
-| After a crash, a node sends fewer than 2 requests for each slot (I4) | Holds on most seeds, and is in `StabilityTest.crashCostsOneReadOfTheStream` again |
-| A cold restart keeps commits under 1 s, and two failovers at 75% CPU under 10 s | **Open.** `ManySeedsTest.boundsLatencyOfColdRestarts` is expected to fail |
+| After a crash, a node sends fewer than 2 requests for each slot (I4) | [Fixed](#requests-to-empty-slots), and in `StabilityTest.crashCostsOneReadOfTheStream` again |
+| A cold restart keeps commits under 1 s, and two failovers at 75% CPU under 10 s | The first is [fixed](#requests-to-empty-slots). The second scenario still has [rare misses](#what-is-left) |
 
 ## Requests for each slot
 
@@ -21,3 +21,25 @@ The limit of six times the segments' bytes during the takeover stays as a second
 Of 16 seeds, two missed the first limit (1,103 and 1,573 ms), and two the second (10,350 and 11,193 ms). In two traced misses of the first, the slow commits follow the crash, and
 precede the restart. In one of them the two survivors, at 75% CPU, sent about 850 writes and 1,300 reads of log keys in 0.8 s, against about 100 and 190 in a calm 0.2 s. The probable cause is that
 the batch of seals grows from 12 to 48 slots. Fewer read-backs did not fix it: one of 16 seeds still had 1,387 ms. Smaller batches were not tried, and the second limit was not traced.
+
+## Requests to empty slots
+
+A later trace confirmed that cause. A standby lagged 13 slots, so its first 12 seals all met segments, and the next 48 slots were all empty. A read's probes likewise grew from 2 slots to 32, with three keys each.
+In the crash of `StabilityTest`, those probes were about a fifth of all reads of the stream.
+
+**Fix.** The second batch of seals has 12 slots too. Probes grow from 2 to 8 to 32, and stay at 8 once the listing is complete.
+
+| Change | Slowest commit of a cold restart on 24 seeds, ms |
+|---|---|
+| None | Up to 1,173, and two above the limit |
+| 12 seals in the second batch | 508 to 802 |
+| That, and seals wait for the stream record (not kept) | 618 to 819 |
+| 12 seals, and fewer probes | 455 to 738 |
+
+The crash scenario then passed 12 of 12 seeds, with 1.49 to 1.82 requests for each slot, and at most 4.9 times the segments' bytes. **Test.** `ManySeedsTest.boundsLatencyOfColdRestart`.
+**Cost.** A walk that must overtake a running writer can need one more batch. Not measured.
+
+## What is left
+
+In two runs of 24 seeds, one seed of the saturated link acknowledged 360 commits where it needs more than 360. In one of them, a seed of the two failovers still moved two shards after 30 s.
+Their slowest commit reached 9.4 s in an earlier run. `ManySeedsTest.allSeedsRecoverFromOverloadInTime` is expected to fail. It searches for a failing seed, because any change of the random sequence can move those.

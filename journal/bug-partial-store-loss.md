@@ -4,7 +4,7 @@ Found by an independent test of the core, as a lead from the code.
 
 ## Symptom
 
-In virtual time, a node kept its shards for all 45 s in which only its own requests failed for a quarter of the keys, for the index, or for listings.
+In virtual time, a node kept its shards for all 45 s in which only its own requests, other than creations, failed for a quarter of the keys, for the index, or for listings.
 
 ## Cause
 
@@ -17,7 +17,8 @@ the node receives no shard, and after 10 s it is evicted.
 
 Counting such failures as a stalled log would have been shorter. But if all nodes lose one endpoint, they would evict each other, and their takeovers would fail.
 
-A node that can read a key and only fails to write it is still not evicted, unless the key is of the log. Nor is any node of a cluster without load, which has no reports.
+A node that can read a key and only fails to write it is still not evicted, unless the key is of the log. Nor is any node of a cluster whose load is too light to be announced, which has no reports.
+An independent review showed that on real processes, and `nodeOfIdleClusterIsEvicted` is expected to fail. Announcing a load of 1 while a key is unreadable would start the reports, and was not tried.
 
 ## Test
 

@@ -14,9 +14,10 @@ That node's thread wait oscillated between 11 and 23 ms. Each dip below 16 ms re
 
 The planner keeps counting while the wait stays above 8 ms. The limit on epochs is 32 again.
 
-The earlier CPU model remains unmet. With it, two of six scenarios fail, as they do on release 0.3.0: starved nodes lose their shards, and a crash delays a commit by 1.8 s. No fix was attempted.
+The earlier CPU model remains unmet. With it, two of six scenarios fail, as they do on release 0.3.0: starved nodes lose their shards, and a crash delays a commit by 1.8 s. A later trace showed that the starved nodes, although they are running, answer no probe for over 1.5 s.
+Only a longer failure timeout would keep them, so no fix was attempted. With that model, the crash still misses its limit on 5 of 6 seeds, with up to 2.3 s.
 
-The crash scenario is marginal with the present model too. Of seeds 3 to 6, which CI does not run, three failed on 0.3.0 and two after the changes to failure detection.
+The crash scenario was marginal with the present model too, until takeovers sent [fewer requests](bug-loosened-latency-tests.md#requests-to-empty-slots).
 
 ## Test
 

@@ -11,10 +11,13 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node loses a part of the store, while its log and its heartbeat keep working. In virtual time. */
 @Tag("slow")
@@ -66,6 +69,21 @@ class PartialStoreLossTest {
         assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
     }
 
+    @Test
+    @ExpectedToFail(value = "The planner of an idle cluster polls no reports", withExceptions = AssertionError.class)
+    void nodeOfIdleClusterIsEvicted() {
+        cluster.runSeconds(30);
+        failRequests(
+                request -> request.sender().equals(cluster.getProcess(0)) && Loss.LISTINGS.matchesRequest(request));
+
+        assertThat(IntStream.range(0, 45).map(second -> {
+                    cluster.runSeconds(1);
+                    return cluster.countLedShards(0);
+                }))
+                .contains(0);
+    }
+
+    /** Creations still succeed, because an earlier rule of the cluster selects them. */
     private void failRequests(Predicate<StoreRequest> filter) {
         cluster.testbed.store().getFaults().addRule(FaultKind.OUTAGE, request -> 0, filter);
     }

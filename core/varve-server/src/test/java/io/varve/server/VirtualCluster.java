@@ -50,6 +50,9 @@ final class VirtualCluster {
     /** Resets the connections of requests and responses, like a firewall that rejects them. */
     BiPredicate<String, String> resetsMessage = (from, to) -> false;
 
+    /** Like {@link #resetsMessage}, only for requests. */
+    BiPredicate<String, String> resetsRequest = (from, to) -> false;
+
     /** The extra delay of a message. */
     ToLongFunction<Message> extraDelayNanos = message -> 0;
 
@@ -80,7 +83,8 @@ final class VirtualCluster {
         faults.addRule(
                 MessageFault.RESET,
                 message -> 0,
-                message -> resetsMessage.test(message.source(), message.destination()));
+                message -> resetsMessage.test(message.source(), message.destination())
+                        || (!message.isResponse() && resetsRequest.test(message.source(), message.destination())));
         faults.addRule(MessageFault.DELAY, message -> extraDelayNanos.applyAsLong(message), message -> true);
     }
 

@@ -213,6 +213,13 @@ final class FailureDetector {
                         && target.answeredStartMillis < sinceMillis);
     }
 
+    void recordIncomingProbe(String senderId) {
+        Target target = targets.get(senderId);
+        if (target != null && target.suspicion != null) {
+            target.isLinkBroken = true;
+        }
+    }
+
     void recordActivity(String id, long timeMillis) {
         Target target = targets.get(id);
         if (target != null) {
@@ -290,6 +297,9 @@ final class FailureDetector {
         long checkedDisconnectMillis = Long.MIN_VALUE;
 
         long exitDisconnectMillis = Long.MIN_VALUE;
+
+        /** The node has been running since its direct answers stopped, so an {@link ExitCheck} could miss it. */
+        boolean isLinkBroken;
 
         long lastActivityMillis = Long.MIN_VALUE;
 
@@ -373,6 +383,7 @@ final class FailureDetector {
                 answerDueMillis = Long.MAX_VALUE;
             }
             suspicion = null;
+            isLinkBroken = !isDirect;
             lastAnswerMillis = nowMillis;
             preemptorIds.remove(node.getId());
         }
@@ -463,8 +474,11 @@ final class FailureDetector {
             // A round with a closed connection is too short for other nodes to answer within it.
             long sinceMillis = result == ProbeRound.Result.CLOSED ? disconnectMillis : startMillis;
             long margin = result == ProbeRound.Result.UNCONFIRMED ? -1 : estimateMajorityMargin(sinceMillis);
-            boolean hasMajority =
-                    margin >= 0 || (margin == -1 && exitDisconnectMillis == sinceMillis && hasLateWitness(sinceMillis));
+            boolean hasMajority = margin >= 0
+                    || (margin == -1
+                            && exitDisconnectMillis == sinceMillis
+                            && !isLinkBroken
+                            && hasLateWitness(sinceMillis));
             if (isClosed && margin > 0) {
                 exitedIds.add(node.getId());
             }

@@ -189,6 +189,7 @@ public final class Membership {
     public void answerProbe(Probe probe, Consumer<PeerResponse.Builder> responder) {
         if (probe.hasSender()) {
             view.mergeMember(probe.getSender());
+            detector.recordIncomingProbe(probe.getSender().getNode().getId());
         }
         PeerResponse.Builder response = PeerResponse.newBuilder()
                 .setAccepted(true)
