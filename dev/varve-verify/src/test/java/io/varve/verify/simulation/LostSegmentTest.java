@@ -178,15 +178,20 @@ final class LostSegmentTest extends StreamTestBase {
 
     @ParameterizedTest
     @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 2"})
-    void readerOfLongStreamFindsLaterLoss(boolean isRecordHeld, int lostSlotCount, int delaySeconds) {
-        first.holdCheckpoints();
-        commitBlocks(LONG_LOG_COMMIT_COUNT);
-        runSeconds(1);
-        replicatedKeys.addAll(listSegmentKeys());
-        awaitVersion(reader.startStoreRead(0));
-        if (isRecordHeld) {
-            first.connection.holdRequests(CHECKPOINT_AND_RECORD_WRITES);
-        }
+    void readerOfLongStreamFindsLaterLoss(boolean isRecordHeld, int lostCount, int delaySeconds) {
+        readLongStream(isRecordHeld);
+        commitBlocks(lostCount);
+        loseObjects(listUnreplicatedKeys());
+        commitBlocks(1);
+        runSeconds(delaySeconds);
+
+        assertReadIsRefused();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 2"})
+    void readerOfLongStreamFindsLossAfterTheLastCommit(boolean isRecordHeld, int lostSlotCount, int delaySeconds) {
+        readLongStream(isRecordHeld);
         commitBlocks(lostSlotCount + 1);
         ToLongFunction<String> parseSlot =
                 key -> StreamLayout.parseSlotKey(key).orElseThrow().slot();
@@ -289,6 +294,17 @@ final class LostSegmentTest extends StreamTestBase {
         runSeconds(1);
         environment.await(first.shards.get(0).encodeLogTail()).forEachRemaining(second.shards.get(0)::applyUpdate);
         replicatedKeys.addAll(listSegmentKeys());
+    }
+
+    private void readLongStream(boolean isRecordHeld) {
+        first.holdCheckpoints();
+        commitBlocks(LONG_LOG_COMMIT_COUNT);
+        runSeconds(1);
+        replicatedKeys.addAll(listSegmentKeys());
+        awaitVersion(reader.startStoreRead(0));
+        if (isRecordHeld) {
+            first.connection.holdRequests(CHECKPOINT_AND_RECORD_WRITES);
+        }
     }
 
     private List<String> listUnreplicatedKeys() {

@@ -150,6 +150,14 @@ final class StreamScenarioTest extends StreamTestBase {
     void readerDoesNotTakeTrimmedSlotForTheTail() {
         awaitVersion(reader.startStoreRead(0));
         first.commitBlock(0);
+        assertDelayedReadFindsVersionOne("get log/.*");
+    }
+
+    /** A listing that precedes the trim would reveal the slot. */
+    @Test
+    void readerWithDelayedListingDoesNotTakeTrimmedSlotForTheTail() {
+        awaitVersion(reader.startStoreRead(0));
+        first.commitBlock(0);
         assertDelayedReadFindsVersionOne("(get|list) log/.*");
     }
 

@@ -63,6 +63,24 @@ final class ZonalLogTest extends StreamTestBase {
         assertThat(awaitVersion(commit)).isEqualTo(1);
     }
 
+    /** S15: unlike a read-only reader, a node includes the single copy, so it must make that copy durable. */
+    @Test
+    void oneCopyThatNodeHasReadSurvivesTheLossOfItsZone() {
+        leader.holdSlotWrites(1, 2);
+        CompletableFuture<Response> commit = leader.startCommit(0);
+        runSeconds(1);
+        assertThat(commit).isNotDone();
+        reader.zoneConnections.get(1).setFixedLatency(SLOW_LATENCY);
+        reader.zoneConnections.get(2).setFixedLatency(SLOW_LATENCY);
+        assertThat(awaitVersion(reader.startStoreRead(0))).isOne();
+
+        leader.process.kill();
+        reader.process.kill();
+        zones.emptyZone(0);
+        candidate.takeOver(0);
+        assertThat(candidate.commitBlock(0)).isEqualTo(2);
+    }
+
     @Test
     void takeoverCopiesLastRemainingCopyToMainStore() {
         commitAndLoseCopy();
@@ -516,6 +534,29 @@ final class ZonalLogTest extends StreamTestBase {
         runSeconds(1);
         leader.connection.releaseRequests();
         assertThat(environment.await(read).hasFailure()).isTrue();
+    }
+
+    /** S15. */
+    @Test
+    void competingCandidatesIncludeCopyThatSlowZoneLists() {
+        writeOneCopy();
+        second.zoneConnections.get(2).holdRequests(".*");
+        second.connection.holdRequests("put streams/7a6f.*");
+        CompletableFuture<Leadership> takeover = second.startTakeover(0);
+        runSeconds(1);
+        second.connection.holdRequests("(put|get) streams/7a6f.*");
+        runSeconds(1);
+        candidate.connection.holdRequests("put .*/root");
+        candidate.holdSlotWrites(0);
+        candidate.zoneConnections.get(0).setFixedLatency(SLOW_LATENCY);
+        candidate.startTakeover(0);
+        runSeconds(1);
+
+        second.connection.releaseRequests("put .*");
+
+        environment.await(takeover);
+        assertThat(awaitVersion(new Host("").startStoreRead(0))).isOne();
+        assertThat(second.commitBlock(0)).isEqualTo(2);
     }
 
     @Test
