@@ -5,7 +5,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The scenarios of {@link StabilityTest} that fail if probes and timers cost as much CPU time as other work. */
+/** The scenarios of {@link StabilityTest}, with probes and timers that cost as much CPU time as other work. */
 @Tag("slow")
 class ControlCostTest {
     @Test
@@ -20,6 +20,26 @@ class ControlCostTest {
     @ExpectedToFail(value = "The slowest commit takes over 1 s", withExceptions = AssertionError.class)
     void crashCostsOneReadOfTheStream() {
         runScenario(StabilityTest::crashCostsOneReadOfTheStream);
+    }
+
+    @Test
+    void overloadWithCrashCreatesNoWork() {
+        runScenario(StabilityTest::overloadWithCrashCreatesNoWork);
+    }
+
+    @Test
+    void starvedNodeLosesItsShardsAndAttractsNone() {
+        runScenario(StabilityTest::starvedNodeLosesItsShardsAndAttractsNone);
+    }
+
+    @Test
+    void starvedNodeIsEvictedBesideSaturatedOne() {
+        runScenario(StabilityTest::starvedNodeIsEvictedBesideSaturatedOne);
+    }
+
+    @Test
+    void slowNodeKeepsOnlyTheLoadThatItCanServe() {
+        runScenario(StabilityTest::slowNodeKeepsOnlyTheLoadThatItCanServe);
     }
 
     private static void runScenario(Consumer<StabilityTest> scenario) {

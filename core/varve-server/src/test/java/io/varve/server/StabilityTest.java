@@ -85,6 +85,7 @@ class StabilityTest {
         calmP99Millis = load.awaitPercentile(calm.commitMillis(), 99);
         calmEpochCount = cluster.countTakeovers();
         streams.sealedProcesses.clear();
+        streams.clearSlotReads();
         allProcesses.forEach(streams::observeReads);
     }
 

@@ -31,6 +31,10 @@ final class StreamObserver {
         cluster.testbed.store().getFaults().addObserver(this::recordRequest);
     }
 
+    void clearSlotReads() {
+        slotReads.clear();
+    }
+
     /** Returns how often a node has requested a slot of {@code writer}, on average over the slots that it has requested. */
     double computeReadsPerSlot(SimulatedProcess writer) {
         return slotReads.entrySet().stream()
