@@ -31,6 +31,14 @@ class ManySeedsTest {
         test.restartedNodeTakesShardsOnlyAsFastAsItCanServeThem();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void boundsLatencyOfFailoversThatOverloadTheSurvivors(int seed) {
+        ColdRestartTest test = new ColdRestartTest(seed);
+        test.measureTaskRate();
+        test.clusterRecoversFromFailoversThatOverloadTheSurvivors();
+    }
+
     @Test
     @ExpectedToFail(value = "A few seeds in a hundred narrowly miss a limit", withExceptions = AssertionError.class)
     void allSeedsRecoverFromOverloadInTime() {
@@ -46,7 +54,12 @@ class ManySeedsTest {
     @Test
     void nearlyAllSeedsBoundLatencyOnSaturatedStoreLink() {
         assertThat(listSeeds()
-                        .mapToObj(seed -> catchThrowable(new OverloadTest(seed)::boundsLatencyOnSaturatedStoreLink))
+                        .mapToObj(seed -> {
+                            OverloadTest test = new OverloadTest(seed);
+                            Throwable missedLimit = catchThrowable(test::boundsLatencyOnSaturatedStoreLink);
+                            test.assertNoRejectedCommitWasApplied();
+                            return missedLimit;
+                        })
                         .filter(Objects::nonNull))
                 .hasSizeLessThanOrEqualTo(2)
                 .allMatch(AssertionError.class::isInstance);
