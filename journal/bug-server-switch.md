@@ -17,12 +17,16 @@ The first version replaced a marker only after the node's own writes. An indepen
 Its reproduction waits for a marker that stays, so it was adapted: the old disk then got no commit, and none was lost.
 
 Rejected by argument: checking only each new connection, which misses an HTTP gateway. One shared counter, because MinIO locks a key for 30 s when a writer is cut off, which would stall every node.
-The stream record as the marker, because it is on only one server of a partitioned store. A slow marker key would stall all writes, so a listing hedges its read after 100 to 200 ms.
+The stream record as the marker, because it is on only one server of a partitioned store. A slow marker key would stall all writes, so checks list it once a listing has overtaken its read.
+
+At first that listing also confirmed the waiting writes. The review showed that it could reach the original while a write had reached an empty server, which lost a block. Those writes now wait for their own read, and the log's hedges hide that.
+Failing them after 500 ms was tried too. Its one run with slow keys stalled commits for 16 s, which was not diagnosed. A marker whose key and listing are both slow would do that in either version.
 
 **What no check can close.** A disk that has the node's latest marker lacks at most about a second of writes, and passes. A node that starts on an old disk has only that disk as its input, which was a valid store once.
 A gateway that alternates between two servers can send a write to one and its check to the other. In each case the store has broken its contract of durable writes.
 
 **Tests.** `SwitchedServerTest`: its three cases of an empty server failed without the fix, and that of an old disk waits for a marker, so it only timed out. It replaces the expected failure in `VerifiedServerTest`.
+Its case of a listing on another connection failed with the first version.
 `S3ResponseTest.leasedConnectionServesNoOtherRequest`, and a rule mutation.
 On real processes behind an HTTP gateway, a switch of 5 s to an empty server left all 162 commits unreadable before the fix, and an old disk got 41 acknowledged commits. With the fix, neither got any, and none was lost.
 
@@ -36,4 +40,4 @@ One node at 50 commits a second on the `s3` profile, in three alternating runs o
 | Before | 43 to 44 ms | 63 to 71 ms |
 | After | 72 to 74 ms | 104 to 109 ms |
 
-With a sixth of all keys slow, in one run each on three nodes, the p99 rose from 338 to 556 ms, and the maximum from 794 to 928 ms. Throughput was not measured.
+With a sixth of all keys slow, in one run each on three nodes, the p99 was 338 ms before and 387 ms after, and the maximum 794 and 505 ms. Throughput was not measured.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ServerMarker {
     private static final long ROTATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A store can be slow for one key. A read that outlasts a whole interval is hedged by a listing. */
+    /** A store can be slow for one key. A read that outlasts a whole interval starts a listing. */
     private static final long HEDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ObjectStore server;
@@ -26,6 +26,9 @@ final class ServerMarker {
 
     /** Null until the first marker is confirmed, and after the last is deleted. */
     private volatile @Nullable String currentKey;
+
+    /** A marker whose read a listing has overtaken. Checks list it instead. */
+    private volatile @Nullable String slowKey;
 
     // Guarded by this.
     private final List<String> writtenKeys = new ArrayList<>();
@@ -36,7 +39,7 @@ final class ServerMarker {
     private boolean isHedgeScheduled;
     private boolean isClosed;
 
-    private record PendingRead(String key, CompletableFuture<Boolean> isPresent) {}
+    private record PendingRead(String key, boolean needsOwnConnection, CompletableFuture<Boolean> isPresent) {}
 
     ServerMarker(ObjectStore server, Predicate<String> isKeyOfServer) {
         this.server = server;
@@ -70,9 +73,13 @@ final class ServerMarker {
         if (key == null) {
             return CompletableFuture.allOf();
         }
-        CompletableFuture<Boolean> isPresent =
-                connection.get(key, ByteRange.all()).thenApply(stored -> stored.isPresent());
-        addRead(new PendingRead(key, isPresent));
+        CompletableFuture<Boolean> isPresent;
+        if (key.equals(slowKey)) {
+            isPresent = connection.list(prefix, null).thenApply(page -> containsKey(page, key));
+        } else {
+            isPresent = connection.get(key, ByteRange.all()).thenApply(stored -> stored.isPresent());
+            addRead(new PendingRead(key, !connection.equals(server), isPresent));
+        }
         return isPresent.thenCompose(isFound -> {
             if (isFound) {
                 return CompletableFuture.allOf();
@@ -184,16 +191,25 @@ final class ServerMarker {
 
     private void hedgeReads(List<PendingRead> reads) {
         if (reads.stream().anyMatch(read -> !read.isPresent().isDone())) {
-            server.list(prefix, null).thenAccept(page -> {
-                for (PendingRead read : reads) {
-                    boolean isListed = page.entries().stream()
-                            .anyMatch(entry -> entry.key().equals(read.key()));
-                    if (isListed || !read.key().equals(currentKey)) {
-                        read.isPresent().complete(isListed);
-                    }
-                }
-            });
+            server.list(prefix, null)
+                    .thenAccept(page -> reads.stream()
+                            .filter(read -> !read.isPresent().isDone())
+                            .forEach(read -> finishSlowRead(read, containsKey(page, read.key()))));
         }
+    }
+
+    private void finishSlowRead(PendingRead read, boolean isListed) {
+        if (isListed) {
+            slowKey = read.key();
+        }
+        // The listing may have reached another server than a write has.
+        if (!read.needsOwnConnection() && (isListed || !read.key().equals(currentKey))) {
+            read.isPresent().complete(isListed);
+        }
+    }
+
+    private static boolean containsKey(ListPage page, String key) {
+        return page.entries().stream().anyMatch(entry -> entry.key().equals(key));
     }
 
     private static void scheduleTask(long delayNanos, Runnable task) {

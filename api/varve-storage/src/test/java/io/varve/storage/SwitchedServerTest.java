@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,15 @@ class SwitchedServerTest {
     }
 
     @Test
+    void listingOnAnotherConnectionConfirmsNoWrite() {
+        Gateway slowEmptyServer = new Gateway(new MemoryObjectStore());
+        slowEmptyServer.holdsMarkerReads = true;
+        gateway.leasedConnection = slowEmptyServer;
+
+        assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1))).failsWithin(1, TimeUnit.SECONDS);
+    }
+
+    @Test
     void slowMarkerKeyStallsNoWrite() {
         gateway.holdsMarkerReads = true;
 
@@ -94,9 +104,10 @@ class SwitchedServerTest {
                 .join();
     }
 
-    private static final class Gateway implements ObjectStore {
+    private static final class Gateway implements ObjectStore, ConnectionAffinity {
         final CompletableFuture<Boolean> firstDeletion = new CompletableFuture<>();
         volatile ObjectStore server;
+        volatile ObjectStore leasedConnection = this;
         volatile boolean losesWriteReplies;
         volatile boolean holdsMarkerReads;
 
@@ -129,6 +140,11 @@ class SwitchedServerTest {
         @Override
         public CompletableFuture<DeleteResult> delete(List<String> keys) {
             return server.delete(keys).whenComplete((result, failure) -> firstDeletion.complete(true));
+        }
+
+        @Override
+        public <T> CompletableFuture<T> runOnOneConnection(Function<ObjectStore, CompletableFuture<T>> requests) {
+            return requests.apply(leasedConnection);
         }
 
         @Override
