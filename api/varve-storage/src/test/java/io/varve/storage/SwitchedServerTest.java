@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R30: a gateway sends a node's requests to another server, without a pause or a new connection. */
 class SwitchedServerTest {
@@ -82,6 +83,20 @@ class SwitchedServerTest {
         gateway.leasedConnection = slowEmptyServer;
 
         assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1))).failsWithin(1, TimeUnit.SECONDS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The read of the marker reaches the right server", withExceptions = AssertionError.class)
+    void gatewayThatAlternatesWithinAConnectionConfirmsNoWrite() {
+        MemoryObjectStore emptyServer = new MemoryObjectStore();
+        gateway.leasedConnection = new ForwardingObjectStore(original) {
+            @Override
+            public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+                return (key.startsWith("log/") ? emptyServer : original).putIfAbsent(key, bytes);
+            }
+        };
+
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Unknown.class);
     }
 
     @Test

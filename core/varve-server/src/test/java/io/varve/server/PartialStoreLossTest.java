@@ -83,6 +83,16 @@ class PartialStoreLossTest {
                 .contains(0);
     }
 
+    @Test
+    @ExpectedToFail(value = "Only unreadable keys and the log are reported", withExceptions = AssertionError.class)
+    void nodeThatAloneCannotWriteCheckpointsIsEvicted() {
+        failRequests(request -> request.sender().equals(cluster.getProcess(0))
+                && (request.isWriteOf(KeyClass.INDEX) || request.isWriteOf(KeyClass.ROOT)));
+        load.runFor(Duration.ofSeconds(45));
+
+        assertThat(cluster.countLedShards(0)).isZero();
+    }
+
     /** Creations still succeed, because an earlier rule of the cluster selects them. */
     private void failRequests(Predicate<StoreRequest> filter) {
         cluster.testbed.store().getFaults().addRule(FaultKind.OUTAGE, request -> 0, filter);

@@ -261,9 +261,17 @@ final class LostSegmentTest extends StreamTestBase {
         assertThat(takeover).isCompleted();
     }
 
-    @ParameterizedTest
-    @CsvSource({"13, 2", "40, 50"})
-    void standbyFindsSegmentBeyondItsSealsInLongStream(int lostCount, int laterCount) {
+    @Test
+    void standbyFindsAdjacentSegmentInLongStream() {
+        verifyLossInLongStream(13, 2);
+    }
+
+    @Test
+    void standbyFindsDistantSegmentInLongStream() {
+        verifyLossInLongStream(40, 50);
+    }
+
+    private void verifyLossInLongStream(int lostCount, int laterCount) {
         first.holdCheckpoints();
         commitBlocks(LONG_LOG_COMMIT_COUNT);
         replicateCommit();
