@@ -53,6 +53,10 @@ public final class ZoneOwnership {
         this.location = location;
     }
 
+    public List<String> getLogStores() {
+        return location.logStores();
+    }
+
     /** Returns a footer that names this process as a stream's owner. */
     public ZonesFooter.Builder newFooter() {
         return ZonesFooter.newBuilder()

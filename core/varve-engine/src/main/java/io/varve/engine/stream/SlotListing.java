@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one stream that a listing found. */
@@ -123,7 +124,28 @@ public final class SlotListing {
                     return Futures.collectResults(listingsByUri.entrySet().stream()
                             .map(zone -> listZone(store, zone.getKey(), prefix, zone.getValue()))
                             .toList());
-                });
+                })
+                .thenCompose(ignored -> listNewAddresses(store, prefix, zonalListings, listingsByUri));
+    }
+
+    /** A zone whose recorded URI no longer answers may be configured under another one. */
+    private static CompletableFuture<?> listNewAddresses(
+            StoreClient store,
+            String prefix,
+            List<SlotListing> listings,
+            Map<String, Map<Long, SlotListing>> listingsByUri) {
+        List<String> logStores = store.getZoneOwnership().getLogStores();
+        List<CompletableFuture<Boolean>> results = new ArrayList<>();
+        for (String uri : logStores) {
+            Map<Long, SlotListing> candidates = listings.stream()
+                    .filter(listing -> !logStores.containsAll(listing.omittedZones)
+                            && !listingsByUri.getOrDefault(uri, Map.of()).containsKey(listing.streamId))
+                    .collect(Collectors.toMap(SlotListing::getStreamId, listing -> listing));
+            if (!candidates.isEmpty()) {
+                results.add(listZone(store, uri, prefix, candidates));
+            }
+        }
+        return Futures.collectResults(results);
     }
 
     private static CompletableFuture<Boolean> listZone(
@@ -226,7 +248,7 @@ public final class SlotListing {
 
     /** Returns whether one sealed slot is all that remains. */
     boolean isCollected() {
-        return segmentSlots.isEmpty() && (usedSlots.size() == 1 || omittedZones.size() == StreamZones.ZONE_COUNT);
+        return segmentSlots.isEmpty() && (usedSlots.size() == 1 || omittedZones.size() >= StreamZones.ZONE_COUNT);
     }
 
     /** A seal is only a trailer. */

@@ -14,6 +14,8 @@ import io.varve.engine.shard.ShardContext;
 import io.varve.engine.shard.ShardListener;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.store.StoreLocation;
+import io.varve.engine.store.ZoneOpener;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.BlockCodec;
@@ -25,6 +27,7 @@ import io.varve.protocol.v1.Response;
 import io.varve.server.NodeOptions;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
+import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.testkit.SimulatedProcess;
@@ -41,6 +44,9 @@ import org.junit.jupiter.api.AfterEach;
 abstract class StreamTestBase implements Scenario {
     /** Makes a second URI for a zone. */
     static final String ALIAS_SUFFIX = "?alias";
+
+    /** Makes a URI that reaches a zone over a connection of its own. */
+    static final String NEW_ADDRESS_SUFFIX = "?endpoint=new";
 
     private static final EngineOptions OPTIONS = EngineOptions.DEFAULT
             .withCheckpointInterval(Duration.ofMillis(100))
@@ -139,7 +145,7 @@ abstract class StreamTestBase implements Scenario {
                     connection,
                     format,
                     process.getEnvironment(),
-                    uri -> zoneConnections.get(SimulatedZones.URIS.indexOf(uri.replace(ALIAS_SUFFIX, ""))));
+                    ZoneOpener.forStore(new Zones(), new StoreLocation("", "", "", logStores, writerId -> true)));
             ShardContext context = new ShardContext(
                     store,
                     new IndexCache(1 << 20, process.getEnvironment()),
@@ -148,6 +154,25 @@ abstract class StreamTestBase implements Scenario {
                     name);
             streams = context.streams();
             shards = List.of(new Shard(context, 0, this), new Shard(context, 1, this));
+        }
+
+        private final class Zones extends ForwardingObjectStore implements ZoneOpener {
+            Zones() {
+                super(connection);
+            }
+
+            @Override
+            public ObjectStore openZone(String uri) {
+                int index = SimulatedZones.URIS.indexOf(
+                        uri.replace(ALIAS_SUFFIX, "").replace(NEW_ADDRESS_SUFFIX, ""));
+                if (!uri.endsWith(NEW_ADDRESS_SUFFIX)) {
+                    return zoneConnections.get(index);
+                }
+                StoreConnection zone = zones.getStores().get(index).connect(process);
+                // The invariants know a zone by one URI, so no stream may use this one.
+                zone.holdRequests("put .*marker-.*");
+                return zone;
+            }
         }
 
         CompletableFuture<Leadership> startTakeover(int shard) {

@@ -493,6 +493,27 @@ final class ZonalLogTest extends StreamTestBase {
     }
 
     @Test
+    void erasureCoversZoneThatHasANewAddress() {
+        first.process.kill();
+        leader.commitBlock(0);
+        runSeconds(1);
+        leader.process.kill();
+        ObjectStore movedZone = zones.getStores().get(2).getObjects();
+        List<ListPage.Entry> oldSegments =
+                movedZone.list(StreamLayout.SLOT_PREFIX, null).join().entries();
+        Host successor = new Host("successor", List.of(URIS.get(0), URIS.get(1), URIS.get(2) + NEW_ADDRESS_SUFFIX));
+        successor.zoneConnections.get(2).holdRequests(".*");
+        successor.takeOver(0);
+
+        awaitVersion(successor.sendRequest(0, newRequest().setDropDatabase(DropDatabase.getDefaultInstance())));
+        runSeconds(240);
+
+        assertThat(isErasurePending(successor)).isFalse();
+        assertThat(movedZone.list(StreamLayout.SLOT_PREFIX, null).join().entries())
+                .doesNotContainAnyElementsOf(oldSegments);
+    }
+
+    @Test
     void erasureWaitsForStreamWhoseListOfZonesIsLost() {
         first.process.kill();
         leader.commitBlock(0);
