@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +49,8 @@ class UpgradeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
-    void resumedNodeOfEarlierReleaseAcknowledgesNothingFalse(String release, @TempDir Path directory) throws Exception {
+    void resumedNodeOfEarlierReleaseAcknowledgesNothingFalse(
+            String release, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
         String oldAddress = "127.0.0.1:" + Ports.allocatePorts(2);
         Process oldNode = startOldNode(release, storeUri, oldAddress, directory);
@@ -101,7 +103,8 @@ class UpgradeTest {
     }
 
     @Test
-    void streamRecordChangesOnlyWithItsTrimPositionBesideOldNode(@TempDir Path directory) throws Exception {
+    void streamRecordChangesOnlyWithItsTrimPositionBesideOldNode(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
         String oldAddress = "127.0.0.1:" + Ports.allocatePorts(2);
         Process oldNode = startOldNode("0.3.0", storeUri, oldAddress, directory);
