@@ -52,7 +52,7 @@ class UpgradeTest {
     void resumedNodeOfEarlierReleaseAcknowledgesNothingFalse(
             String release, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
-        String oldAddress = "127.0.0.1:" + Ports.allocatePorts(2);
+        String oldAddress = "127.0.0.1:" + Ports.allocatePorts(1);
         Process oldNode = startOldNode(release, storeUri, oldAddress, directory);
         Queue<CommitResult> results = new ConcurrentLinkedQueue<>();
         AtomicBoolean isStopped = new AtomicBoolean();
@@ -106,7 +106,7 @@ class UpgradeTest {
     void streamRecordChangesOnlyWithItsTrimPositionBesideOldNode(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
-        String oldAddress = "127.0.0.1:" + Ports.allocatePorts(2);
+        String oldAddress = "127.0.0.1:" + Ports.allocatePorts(1);
         Process oldNode = startOldNode("0.3.0", storeUri, oldAddress, directory);
         try (VarveClient client = VarveClient.builder()
                         .endpoints(oldAddress)
@@ -161,6 +161,8 @@ class UpgradeTest {
                         "node",
                         "--store=" + storeUri,
                         "--listen=" + address,
+                        // The default port is not reserved, and can be an ephemeral one.
+                        "--http-listen=127.0.0.1:" + Ports.allocatePorts(1),
                         "--shards=2")
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("old-node.log").toFile())
