@@ -25,6 +25,11 @@ In one trace, the seals were complete after 133 ms and the listing after 416 ms.
 Both were then shortened. But R30 added a read to each write of a store with an `endpoint`, and the calm median rose from 43 to 72 ms in the same builds. A takeover and the first commit are at least four writes in sequence.
 These changes were not measured separately, and the last row is a single run. The majority rule was not isolated again.
 
+## At 40,000 commits a second
+
+On an idle machine, `failover --duration 24s --warmup 20s` stalled for 7.8 to 11.8 s after its SIGKILL, against 1.2 to 1.4 s on 0.3.0, in three runs each. That build had R30 and still waited for
+whole listings. With the later fixes, the default `failover` stalled for at most 1.2 s, but one run had a p99 of 7.2 s ([figures](../docs/performance.md#one-machine)). The shorter schedule was not run again.
+
 ## Test
 
 None: the comparison needs real processes of both releases. `ManySeedsTest` and `StabilityTest` limit the stall to 1 s in virtual time.
