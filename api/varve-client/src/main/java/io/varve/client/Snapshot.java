@@ -13,6 +13,7 @@ import io.varve.protocol.v1.SnapshotDescriptor;
 import io.varve.protocol.v1.StoredRange;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -24,12 +25,12 @@ public final class Snapshot {
 
     private final Database database;
     private final long version;
-    private final Instant commitTime;
+    private final SnapshotDescriptor descriptor;
 
     Snapshot(Database database, SnapshotDescriptor descriptor) {
         this.database = database;
         version = descriptor.getVersion();
-        commitTime = Instant.ofEpochMilli(descriptor.getCommitTimeMs());
+        this.descriptor = descriptor;
     }
 
     public long getVersion() {
@@ -37,17 +38,24 @@ public final class Snapshot {
     }
 
     public Instant getCommitTime() {
-        return commitTime;
+        return Instant.ofEpochMilli(descriptor.getCommitTimeMs());
+    }
+
+    /**
+     * Returns the leader's time minus the age that {@link Database#getSnapshotByAge} got. It is empty for other snapshots,
+     * without a leader, and with a leader of release 0.3.0.
+     */
+    public Optional<Instant> getAgeTime() {
+        return Optional.of(descriptor.getAgeTimeMs())
+                .filter(millis -> millis != 0)
+                .map(Instant::ofEpochMilli);
     }
 
     /** Returns this version with futures that complete on {@code executor}, so that any callback of the client can join them. */
     public Snapshot withCallbackExecutor(Executor executor) {
         return new Snapshot(
                 new Database(database.getDispatcher().withCallbackExecutor(executor), database.getName(), null),
-                SnapshotDescriptor.newBuilder()
-                        .setVersion(version)
-                        .setCommitTimeMs(commitTime.toEpochMilli())
-                        .build());
+                descriptor);
     }
 
     /** Lists the tables in name order. */

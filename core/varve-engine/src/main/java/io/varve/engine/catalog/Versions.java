@@ -46,8 +46,7 @@ public final class Versions {
         SnapshotDescriptor.Builder snapshot = switch (selector.getSelectorCase()) {
             case VERSION -> describeSnapshot(getHeader(query, name, selector.getVersion()));
             case AS_OF_TIME_MS -> describeSnapshot(findByTime(query, name, selector.getAsOfTimeMs()));
-            case AS_OF_AGE_MS ->
-                describeSnapshot(findByAge(query, name, Integer.toUnsignedLong(selector.getAsOfAgeMs())));
+            case AS_OF_AGE_MS -> findByAge(query, name, Integer.toUnsignedLong(selector.getAsOfAgeMs()));
             case TAG ->
                 describeSnapshot(getHeader(
                         query,
@@ -104,12 +103,14 @@ public final class Versions {
         return database;
     }
 
-    private static ManifestHeader findByAge(Query query, String name, long ageMillis) {
+    private static SnapshotDescriptor.Builder findByAge(Query query, String name, long ageMillis) {
         DatabaseEntry head = getHead(query, name);
         WallTime now = query.getWallTime();
-        return now == null || now.millis() < head.getCommitTimeMs()
+        long timeMillis = now == null ? 0 : now.millis() - ageMillis;
+        ManifestHeader header = now == null || now.millis() < head.getCommitTimeMs()
                 ? getHeader(query, name, head.getVersion())
-                : findByTime(query, name, now.millis() - ageMillis);
+                : findByTime(query, name, timeMillis);
+        return describeSnapshot(header).setAgeTimeMs(timeMillis);
     }
 
     private static ManifestHeader findByTime(Query query, String name, long timeMillis) {

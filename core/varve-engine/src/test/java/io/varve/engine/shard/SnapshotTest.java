@@ -152,6 +152,17 @@ class SnapshotTest {
                 .containsExactly(2L, 1L);
     }
 
+    @Test
+    void reportsTimeOfAge() {
+        long startMillis = fixture.environment.currentTimeMillis();
+        long ageTimeMillis = leader.execute(fixture.newRequest()
+                        .setGetSnapshot(GetSnapshot.newBuilder().setAsOfAgeMs(0)))
+                .getSnapshot()
+                .getAgeTimeMs();
+
+        assertThat(ageTimeMillis).isBetween(startMillis, fixture.environment.currentTimeMillis());
+    }
+
     private long findVersionAsOf(long timeMillis) {
         return leader.execute(fixture.newRequest()
                         .setGetSnapshot(GetSnapshot.newBuilder().setAsOfTimeMs(timeMillis)))
