@@ -7,6 +7,7 @@ import io.varve.engine.format.LogExtent;
 import io.varve.engine.format.LogSection;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
+import io.varve.engine.stream.Redaction;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamReader;
 import io.varve.engine.stream.Streams;
@@ -144,7 +145,9 @@ final class LogWalker {
         long nextSlot = tail.getNextSlot(extent);
         return callReader(extent, reader -> reader.readSections(filter, nextSlot, endSlot))
                 // S4: only a root that is read after the trim position covers the skipped slots.
+                // R37 requires the same for redacted sections.
                 .thenCompose(result -> (result.isPartial()
+                                        || result.sections().stream().anyMatch(Redaction::isRedacted)
                                 ? refreshRoot()
                                 : CompletableFuture.<Void>completedFuture(null))
                         .thenRun(() -> {

@@ -1,10 +1,12 @@
 package io.varve.engine.log;
 
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.CopySearch;
+import io.varve.engine.stream.Redaction;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ByteRange;
@@ -46,7 +48,21 @@ public final class SlotCopies {
                                 object -> isSegmentSize(object.objectSize()) || !hasCopies(key)
                                         ? Optional.of(decoder.apply(copyKey, object.bytes()))
                                         : Optional.<T>empty())
-                        .thenApply(result -> result.flatMap(Function.identity())));
+                        .thenApply(result -> result.flatMap(Function.identity()))
+                        .exceptionallyCompose(error -> recoverRedactedRange(source, copyKey, key, range, error)));
+    }
+
+    /** R37: a redacted block is missing and not damaged, so that its reader locates it again. Otherwise fails with {@code error}. */
+    private static <T> CompletableFuture<Optional<T>> recoverRedactedRange(
+            StoreClient store, String copyKey, String key, ByteRange range, Throwable error) {
+        return Futures.unwrapCause(error) instanceof CorruptObjectException
+                        && key.startsWith(StreamLayout.SLOT_PREFIX)
+                        && range instanceof ByteRange.Slice slice
+                ? Redaction.isRangeRedacted(store, copyKey, key, slice)
+                        .thenCompose(isRedacted -> isRedacted
+                                ? CompletableFuture.completedFuture(Optional.<T>empty())
+                                : CompletableFuture.failedFuture(error))
+                : CompletableFuture.failedFuture(error);
     }
 
     /** Like {@link #readAnyCopy(String, Function)}, and passes {@code reader} the store of each copy, which may be zonal. */

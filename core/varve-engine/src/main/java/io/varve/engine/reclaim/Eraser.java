@@ -144,7 +144,7 @@ public final class Eraser {
                 new Repacker(context, BlockRegistry::findSegments),
                 items.isEmpty()
                         ? CompletableFuture.completedFuture(null)
-                        : context.streams().awaitSegmentDeletion());
+                        : context.streams().awaitSegmentDeletion(context.log().shard()));
     }
 
     /** After a failure, the next batch starts from the first remaining segment. */

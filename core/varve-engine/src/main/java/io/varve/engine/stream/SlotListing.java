@@ -29,7 +29,15 @@ import org.jspecify.annotations.Nullable;
 public final class SlotListing {
     private static final long ZONE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private record SlotKey(String key, long slot, boolean isSegment) {
+    /** A key that holds a segment, with the client of its store. */
+    record SegmentCopy(StoreClient store, SlotKey slotKey) {}
+
+    /** {@code zoneUri} is empty for a key in the main store. */
+    record SlotKey(String zoneUri, String key, long slot, long size, boolean isSegment) {
+        SlotKey withSize(long newSize) {
+            return new SlotKey(zoneUri, key, slot, newSize, isSegment);
+        }
+
         /** The end of a zonal stream can have a copy of its segment beside two seals. */
         boolean isGarbage(StreamRecord record) {
             return record.isGarbage(slot)
@@ -59,7 +67,7 @@ public final class SlotListing {
                         StreamLayout.parseSlotKey(entry.key())
                                 .ifPresentOrElse(
                                         id -> listings.computeIfAbsent(id.streamId(), SlotListing::new)
-                                                .addEntry(store, entry, id.slot()),
+                                                .addEntry(store, "", entry, id.slot()),
                                         () -> StreamLayout.parseZonesKey(entry.key())
                                                 .ifPresent(id -> listings.computeIfAbsent(id, SlotListing::new)));
                     }
@@ -160,7 +168,7 @@ public final class SlotListing {
                 (entries, error) -> {
                     timer.cancel();
                     if (error == null) {
-                        addEntries(zoneStore, entries, listings);
+                        addEntries(zoneStore, uri, entries, listings);
                     } else {
                         listings.values().forEach(listing -> listing.omittedZones.add(uri));
                     }
@@ -179,11 +187,12 @@ public final class SlotListing {
     }
 
     /** Adds those of {@code entries} that belong to one of {@code listings}. */
-    private static void addEntries(StoreClient store, List<ListPage.Entry> entries, Map<Long, SlotListing> listings) {
+    private static void addEntries(
+            StoreClient store, String zoneUri, List<ListPage.Entry> entries, Map<Long, SlotListing> listings) {
         for (ListPage.Entry entry : entries) {
             StreamLayout.parseSlotKey(entry.key())
                     .ifPresent(id -> Optional.ofNullable(listings.get(id.streamId()))
-                            .ifPresent(listing -> listing.addEntry(store, entry, id.slot())));
+                            .ifPresent(listing -> listing.addEntry(store, zoneUri, entry, id.slot())));
         }
     }
 
@@ -242,8 +251,22 @@ public final class SlotListing {
         return segmentSlots.isEmpty() ? -1 : segmentSlots.last();
     }
 
-    boolean hasSegmentUpTo(long slot) {
-        return segmentSlots.floor(slot) != null;
+    List<SegmentCopy> listSegmentCopies() {
+        return keysByStore.entrySet().stream()
+                .flatMap(keys -> keys.getValue().stream()
+                        .filter(SlotKey::isSegment)
+                        .map(key -> new SegmentCopy(keys.getKey(), key)))
+                .toList();
+    }
+
+    /** R18: omits the copies in zones unless the stream belongs to {@code mainStore}. */
+    CompletableFuture<List<SegmentCopy>> listWritableCopies(StoreClient mainStore) {
+        return (mainStoreByZone.isEmpty()
+                        ? CompletableFuture.completedFuture(true)
+                        : StreamZones.findAccess(mainStore, streamId).thenApply(ZoneOwnership.Access.DELETE::equals))
+                .thenApply(isOwner -> listSegmentCopies().stream()
+                        .filter(copy -> isOwner || !mainStoreByZone.containsKey(copy.store()))
+                        .toList());
     }
 
     /** Returns whether one sealed slot is all that remains. */
@@ -256,11 +279,13 @@ public final class SlotListing {
         return entry.size() > ObjectFormat.TRAILER_BYTES;
     }
 
-    private void addEntry(StoreClient store, ListPage.Entry entry, long slot) {
+    private void addEntry(StoreClient store, String zoneUri, ListPage.Entry entry, long slot) {
         usedSlots.add(slot);
         byteCount += entry.size();
         boolean isSegment = isSegment(entry);
-        keysByStore.computeIfAbsent(store, ignored -> new ArrayList<>()).add(new SlotKey(entry.key(), slot, isSegment));
+        keysByStore
+                .computeIfAbsent(store, ignored -> new ArrayList<>())
+                .add(new SlotKey(zoneUri, entry.key(), slot, entry.size(), isSegment));
         if (isSegment) {
             segmentSlots.add(slot);
         }

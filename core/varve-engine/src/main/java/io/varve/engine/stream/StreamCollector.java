@@ -5,17 +5,21 @@ import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +33,16 @@ final class StreamCollector {
     /** At the default interval, the last pass is more than ten days after the last takeover. */
     private static final long MAX_IDLE_ROUND_COUNT = 1 << 16;
 
-    /** Waits until no stream has a segment at or below its slot in {@code lastSlotsByStream}. */
-    private record DeletionWait(Map<Long, Long> lastSlotsByStream, CompletableFuture<Void> result) {}
+    /** If every shard writes its checkpoints, a segment is deleted well within this time. */
+    private static final long REDACTION_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    /** Waits until no stream has content of {@code shard} at or below its slot in {@code lastSlotsByStream}. */
+    private record DeletionWait(
+            int shard, Map<Long, Long> lastSlotsByStream, long startNanos, CompletableFuture<Void> result) {
+        long getLastSlot(SlotListing listing) {
+            return lastSlotsByStream.getOrDefault(listing.getStreamId(), -1L);
+        }
+    }
 
     /** Since {@code sinceNanos}, every pass has found the same trim position and last segment. */
     private record Activity(long trimSlot, long lastSlot, long sinceNanos) {}
@@ -42,7 +54,9 @@ final class StreamCollector {
     private final List<String> logStores;
     private final List<DeletionWait> deletionWaits = new ArrayList<>();
     private final Map<Long, Activity> activityByStream = new HashMap<>();
-    private @Nullable CompletableFuture<Void> nextDeletion;
+    private final Map<Integer, CompletableFuture<Void>> nextDeletionsByShard = new LinkedHashMap<>();
+    private final SegmentRedactor redactor;
+    private CompletableFuture<Void> redaction = CompletableFuture.completedFuture(null);
     private final Set<Long> watchedStreamIds = new HashSet<>();
     private boolean watchesAllStreams;
     private long idleRoundCount;
@@ -54,6 +68,7 @@ final class StreamCollector {
         this.readers = readers;
         this.interval = options.collectionInterval();
         this.logStores = options.logStores();
+        this.redactor = new SegmentRedactor(store, roots);
     }
 
     void watchStream(long streamId) {
@@ -74,13 +89,10 @@ final class StreamCollector {
         }
     }
 
-    /** Returns a future that completes when the segments that the next pass lists are deleted. */
-    CompletableFuture<Void> awaitDeletion() {
+    /** Returns a future that completes when the segments that the next pass lists are deleted, or have no content of {@code shard}. */
+    CompletableFuture<Void> awaitDeletion(int shard) {
         startPasses();
-        if (nextDeletion == null) {
-            nextDeletion = new CompletableFuture<>();
-        }
-        return nextDeletion;
+        return nextDeletionsByShard.computeIfAbsent(shard, ignored -> new CompletableFuture<>());
     }
 
     private void scheduleRound() {
@@ -91,20 +103,22 @@ final class StreamCollector {
     }
 
     private void runRound() {
-        idleRoundCount = nextDeletion == null && deletionWaits.isEmpty() ? idleRoundCount + 1 : 0;
+        idleRoundCount = nextDeletionsByShard.isEmpty() && deletionWaits.isEmpty() ? idleRoundCount + 1 : 0;
         if (Long.bitCount(idleRoundCount) > 1) {
             scheduleRound();
             return;
         }
-        CompletableFuture<Void> deletion = nextDeletion;
-        nextDeletion = null;
+        Map<Integer, CompletableFuture<Void>> deletions = new LinkedHashMap<>(nextDeletionsByShard);
+        nextDeletionsByShard.clear();
+        // A listing that overlaps a redaction has outdated sizes.
+        boolean mayRedact = redaction.isDone();
         SlotListing.listSlots(store, StreamLayout.SLOT_PREFIX)
                 .whenComplete((listings, error) -> {
                     // A zone that was not listed can hold later segments than the others.
                     if (error == null && listings.stream().noneMatch(listing -> listing.omitsAnyZone(logStores))) {
-                        updateDeletionWaits(listings, deletion);
-                    } else if (deletion != null) {
-                        Futures.propagateResult(awaitDeletion(), deletion);
+                        updateDeletionWaits(listings, deletions, mayRedact);
+                    } else {
+                        deletions.forEach((shard, deletion) -> Futures.propagateResult(awaitDeletion(shard), deletion));
                     }
                 })
                 .thenCompose(listings ->
@@ -126,21 +140,52 @@ final class StreamCollector {
                 && (watchesAllStreams || !deletionWaits.isEmpty() || watchedStreamIds.contains(listing.getStreamId()));
     }
 
-    private void updateDeletionWaits(List<SlotListing> listings, @Nullable CompletableFuture<Void> newDeletion) {
-        if (newDeletion != null) {
-            deletionWaits.add(new DeletionWait(
-                    listings.stream()
-                            .collect(Collectors.toMap(SlotListing::getStreamId, SlotListing::getLastSegmentSlot)),
-                    newDeletion));
+    private void updateDeletionWaits(
+            List<SlotListing> listings, Map<Integer, CompletableFuture<Void>> newDeletions, boolean mayRedact) {
+        long nowNanos = store.getEnvironment().nanoTime();
+        Map<Long, Long> lastSlots =
+                listings.stream().collect(Collectors.toMap(SlotListing::getStreamId, SlotListing::getLastSegmentSlot));
+        newDeletions.forEach(
+                (shard, result) -> deletionWaits.add(new DeletionWait(shard, lastSlots, nowNanos, result)));
+        if (mayRedact) {
+            redactor.retainListedKeys(listings);
         }
-        for (DeletionWait wait : deletionWaits) {
-            if (listings.stream()
-                    .noneMatch(listing -> listing.hasSegmentUpTo(
-                            wait.lastSlotsByStream().getOrDefault(listing.getStreamId(), -1L)))) {
-                wait.result().complete(null);
+        if (deletionWaits.isEmpty()) {
+            return;
+        }
+        List<DeletionWait> finishedWaits = new ArrayList<>(deletionWaits);
+        for (SlotListing listing : listings) {
+            IntToLongFunction firstSlots = redactor.findFirstSlots(listing);
+            Predicate<DeletionWait> isBlocked =
+                    wait -> firstSlots.applyAsLong(wait.shard()) <= wait.getLastSlot(listing);
+            finishedWaits.removeIf(isBlocked);
+            List<DeletionWait> overdueWaits = deletionWaits.stream()
+                    .filter(isBlocked.and(wait -> nowNanos - wait.startNanos() >= REDACTION_DELAY_NANOS))
+                    .toList();
+            if (mayRedact && !overdueWaits.isEmpty()) {
+                redaction = redaction.thenCompose(ignored -> redactStream(listing, overdueWaits));
             }
         }
+        finishedWaits.forEach(wait -> wait.result().complete(null));
         deletionWaits.removeIf(wait -> wait.result().isDone());
+    }
+
+    private CompletableFuture<Void> redactStream(SlotListing listing, List<DeletionWait> waits) {
+        BitSet shards = new BitSet();
+        waits.forEach(wait -> shards.set(wait.shard()));
+        long lastSlot = waits.stream()
+                .mapToLong(wait -> wait.getLastSlot(listing))
+                .max()
+                .orElseThrow();
+        return redactor.redactStream(listing, lastSlot, shards).exceptionally(error -> {
+            if (!store.isClosed()) {
+                LOGGER.warn(
+                        "Redaction of '{}' will be retried: {}",
+                        StreamLayout.getSlotPrefix(listing.getStreamId()),
+                        Futures.unwrapCause(error).toString());
+            }
+            return null;
+        });
     }
 
     private CompletableFuture<?> collectStreams(List<SlotListing> listings) {

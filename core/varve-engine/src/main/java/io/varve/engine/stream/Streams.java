@@ -146,9 +146,9 @@ public final class Streams {
         readerStore.getEventLoop().execute(collector::watchAllStreams);
     }
 
-    /** Returns a future that completes, on any thread, when every segment that now exists in any stream is deleted. */
-    public CompletableFuture<Void> awaitSegmentDeletion() {
-        return CompletableFuture.supplyAsync(collector::awaitDeletion, readerStore.getEventLoop())
+    /** Returns a future that completes, on any thread, when every segment that now exists in any stream is deleted, or has no content of {@code shard}. */
+    public CompletableFuture<Void> awaitSegmentDeletion(int shard) {
+        return CompletableFuture.supplyAsync(() -> collector.awaitDeletion(shard), readerStore.getEventLoop())
                 .thenCompose(Function.identity());
     }
 

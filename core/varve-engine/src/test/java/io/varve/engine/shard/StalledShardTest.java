@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a shard that writes no checkpoint does to the other shards of its node. */
 class StalledShardTest {
@@ -51,9 +50,6 @@ class StalledShardTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Segments are deleted only below the first section that no checkpoint covers",
-            withExceptions = AssertionError.class)
     void erasureEndsWhileAnotherShardCannotCheckpoint() {
         dropBesideStalledShard();
 

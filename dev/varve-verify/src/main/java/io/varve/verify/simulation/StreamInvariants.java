@@ -13,6 +13,7 @@ import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.store.Footer;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
+import io.varve.engine.stream.Redaction;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamRecord;
 import io.varve.storage.ByteRange;
@@ -230,6 +231,13 @@ final class StreamInvariants {
                         "FALSE_SECTION",
                         "'" + footer.key() + "' has epoch " + section.getEpoch() + " of shard " + section.getShard()
                                 + ", which no root named (S2)");
+            }
+            if (Redaction.isRedacted(section)
+                    && section.getEndPosition() > getCheckpoint(getRoot(section.getShard()))) {
+                trace.addViolation(
+                        "NEEDED_SECTION_REDACTED",
+                        "'" + footer.key() + "' lost a section of shard " + section.getShard()
+                                + " that its root does not cover (R37)");
             }
         }
         stream.segments.putIfAbsent(id.slot(), segment);

@@ -26,7 +26,8 @@ public final class MutationDetector {
             FinalOutcomeTest.class,
             DelayedRemovalTest.class,
             ReadLeaseTest.class,
-            RetentionScenarioTest.class);
+            RetentionScenarioTest.class,
+            RedactionTest.class);
 
     private MutationDetector() {}
 
