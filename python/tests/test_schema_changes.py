@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Callable
 from decimal import Decimal
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -12,7 +13,10 @@ from local_cluster import LocalCluster
 
 import varve
 from varve._append import Append
+from varve._call_start import CallStart
 from varve._job import Job
+from varve._session import Session
+from varve.v1.read_pb2 import SnapshotDescriptor
 from varve.v1.service_pb2 import Request, Response
 
 SWAP = ["rename-column a c", "rename-column b a", "rename-column c b"]
@@ -127,9 +131,12 @@ def test_running_append_reaches_new_table_with_its_names(
     assert read_first_column(database) == [3]
 
 
+@pytest.mark.parametrize("skew_seconds", [-60, 0, 60])
 def test_refuses_append_after_swap_within_latency_of_its_reads(
-    database: varve.Database, delay_append: AppendDelayer, monkeypatch: pytest.MonkeyPatch
+    database: varve.Database, delay_append: AppendDelayer, monkeypatch: pytest.MonkeyPatch, skew_seconds: int
 ) -> None:
+    read_clock = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: read_clock() + skew_seconds * 10**9)
     send_read = Append._send_read
 
     async def send_delayed_read(append: Append, request: Request) -> Response:
@@ -142,7 +149,41 @@ def test_refuses_append_after_swap_within_latency_of_its_reads(
         database.get_table("events").append({"a": [3], "b": [4]})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The commit names the current metadata, and so applies")
+@pytest.mark.parametrize(
+    "skew_seconds",
+    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="The clock is plausible"))],
+)
+def test_start_time_is_not_late_after_slow_request(monkeypatch: pytest.MonkeyPatch, skew_seconds: int) -> None:
+    monkeypatch.setattr(
+        "varve._call_start.time",
+        SimpleNamespace(time_ns=lambda: (100 + skew_seconds) * 10**9, monotonic_ns=iter([0, 5 * 10**9]).__next__),
+    )
+    # The read is sent after 3 s, and takes 2 s to reach the leader.
+    assert CallStart().estimate_leader_time_ms(3000, SnapshotDescriptor(age_time_ms=102_000)) <= 100_000
+
+
+def test_refuses_append_that_waited_for_capacity_during_swap(
+    cluster: LocalCluster, database: varve.Database, delay_append: AppendDelayer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def get_capacity_after_swap(session: Session) -> None:
+        monkeypatch.undo()
+        change_columns(cluster, database, SWAP)
+        database.get_table("events").append({"b": [5]})
+
+    monkeypatch.setattr(Session, "get_pending_capacity", get_capacity_after_swap)
+    with pytest.raises(varve.RejectedError, match="took the name 'a'"):
+        database.get_table("events").append(pa.table({"a": [3]}))
+    assert read_first_column(database) == [1, 5]
+
+
+def test_refuses_first_append_during_swap_and_expiry(
+    cluster: LocalCluster, database: varve.Database, delay_append: AppendDelayer
+) -> None:
+    delay_append("begin_run", [*SWAP, "expire"])
+    with varve.connect(cluster.endpoints) as client, pytest.raises(varve.RejectedError, match="took the name 'A'"):
+        client.get_database(database.name).get_table("events").append({"A": [3]})
+
+
 def test_running_append_notices_swap_back_to_cached_schema(
     cluster: LocalCluster, database: varve.Database, delay_append: AppendDelayer
 ) -> None:

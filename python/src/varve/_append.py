@@ -5,7 +5,6 @@ import contextlib
 import functools
 import json
 import sys
-import time
 from collections import OrderedDict
 from typing import NamedTuple
 
@@ -23,6 +22,7 @@ from varve._arrow import (
     serialize_chunks,
     split_chunk,
 )
+from varve._call_start import CallStart
 from varve._fingerprint import compute_fingerprint
 from varve._frames import Frame, omit_series_index
 from varve._job import Job, generate_request_id, is_unrecorded_conflict
@@ -71,21 +71,29 @@ class MetadataCache:
             self._entries.popitem(last=False)
 
 
+class AppendStart:
+    """The time and the cached table of a call, from before it waits for a thread or for capacity."""
+
+    def __init__(self, cache: MetadataCache, database: str, table: str) -> None:
+        self.call_start = CallStart()
+        self.cache = cache
+        self.cached_state = cache.get_state(database, table)
+
+
 class Append:
     """One chunk travels in the commit itself, and more are staged in a transaction."""
 
-    def __init__(self, job: Job, cache: MetadataCache, commit: Commit, frame: Frame) -> None:
-        self._start_time = time.monotonic()
-        self._start_time_ms = time.time_ns() // 1_000_000
+    def __init__(self, job: Job, start: AppendStart, commit: Commit, frame: Frame) -> None:
+        self._call_start = start.call_start
         self._table = commit.changes[0].table
-        self._cached_state = cache.get_state(job.database, self._table)
+        self._cached_state = start.cached_state
         rows = convert_frame(frame)
         self._chunks = list(serialize_chunks(rows))
         self.byte_count = sum(map(len, self._chunks))
         self._columns = describe_schema(rows.schema).names
         self._row_count = rows.num_rows
         self._job = job
-        self._cache = cache
+        self._cache = start.cache
         self._commit = commit
         self._state = _TableState()
         self._request = Request()
@@ -310,13 +318,11 @@ class Append:
             return _TableState()
 
     async def _find_start_version(self) -> int:
-        """The age omits the latency of its own request. This host's clock corrects that, by at most that duration."""
-        send_time = time.monotonic()
-        selector = GetSnapshot(as_of_age_ms=int((send_time - self._start_time) * 1000))
-        snapshot = (await self._send_read(Request(get_snapshot=selector))).snapshot
-        if 0 < snapshot.commit_time_ms - self._start_time_ms <= (time.monotonic() - send_time) * 1000:
-            selector = GetSnapshot(as_of_time_ms=self._start_time_ms)
-            snapshot = (await self._send_read(Request(get_snapshot=selector))).snapshot
+        age_ms = self._call_start.get_age_ms()
+        snapshot = (await self._send_read(Request(get_snapshot=GetSnapshot(as_of_age_ms=age_ms)))).snapshot
+        time_ms = self._call_start.estimate_leader_time_ms(age_ms, snapshot)
+        if snapshot.commit_time_ms > time_ms:
+            snapshot = (await self._send_read(Request(get_snapshot=GetSnapshot(as_of_time_ms=time_ms)))).snapshot
         return snapshot.version
 
     async def _read_table(self, version: int) -> _TableState:

@@ -82,13 +82,17 @@ def list_new_names(columns: tuple[str, ...], old_metadata: bytes, new_metadata: 
 
 
 def find_reused_name(new_names: Mapping[str, str], old_metadata: bytes, new_metadata: bytes) -> str | None:
-    """Returns a key of `new_names` that names one column in `old_metadata`, while its value names another one now."""
+    """Returns a key of `new_names` that names one column in `old_metadata`, while its value names another one now.
+
+    Without `old_metadata`, each name denoted the column that was created with it.
+    """
+    new_schema = _read_schema(new_metadata)
     old, new = (
-        {field.name.lower(): _get_stored_name(field) for field in _read_schema(metadata)}
-        for metadata in (old_metadata, new_metadata)
+        {field.name.lower(): _get_stored_name(field) for field in fields}
+        for fields in (_read_schema(old_metadata) or map(pa.Field.remove_metadata, new_schema), new_schema)
     )
-    # The values of a schema's own metadata are the stored names of its dropped columns.
-    known_names = {*new.values(), *(_read_schema(new_metadata).metadata or {}).values()}
+    dropped_names = (name for key, name in (new_schema.metadata or {}).items() if key.startswith(b"varve.dropped_"))
+    known_names = {*new.values(), *dropped_names}
     for name, new_name in new_names.items():
         stored_name = old.get(name.lower())
         # A new table that never had the column takes no name.

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Mapping
 from concurrent.futures import Future
 
-from varve._append import Append, MetadataCache
+from varve._append import Append, AppendStart, MetadataCache
 from varve._arrow import is_small_frame
 from varve._frames import Frame
 from varve._job import Job
@@ -41,7 +41,8 @@ class Table:
             message: the text that the history shows.
         """
         job = self._runner.create_job(self._database, idempotency_key, request_id)
-        create_append = functools.partial(self._create_append, job, frame, offsets, message)
+        start = AppendStart(self._cache, self._database, self.name)
+        create_append = functools.partial(self._create_append, job, start, frame, offsets, message)
         if is_small_frame(frame):
             # In each of many calling threads, the conversion would cost a dozen thread switches.
             return await self._runner.run_mutation(job, lambda: create_append().commit_rows())
@@ -59,14 +60,14 @@ class Table:
     ) -> Future[CommitResult]:
         """Like `append`, but returns once it has copied `frame`. Concurrent appends commit in any order."""
         job = self._runner.create_job(self._database, idempotency_key, request_id)
-        append = self._create_append(job, frame, offsets, message)
+        append = self._create_append(job, AppendStart(self._cache, self._database, self.name), frame, offsets, message)
         return await self._runner.start_mutation(job, append.commit_rows, append.byte_count)
 
     def _create_append(
-        self, job: Job, frame: Frame, offsets: Mapping[str, tuple[int, int]] | None, message: str
+        self, job: Job, start: AppendStart, frame: Frame, offsets: Mapping[str, tuple[int, int]] | None, message: str
     ) -> Append:
         commit = Commit(message=message)
         commit.changes.add(table=self.name)
         for name, (expected_value, value) in sorted((offsets or {}).items()):
             commit.offsets.add(name=name, expected_value=expected_value, value=value)
-        return Append(job, self._cache, commit, frame)
+        return Append(job, start, commit, frame)

@@ -27,8 +27,10 @@ import org.apache.arrow.vector.types.pojo.Schema;
  *
  * @param storedColumns by column name, oldest first. The last has the column's type
  * @param droppedNames the stored names of dropped columns, which blocks may still have
+ * @param renameCount keeps renames from restoring earlier metadata, which a commit in transit may expect
  */
-record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns, List<String> droppedNames) {
+record StoredSchema(
+        TableSchema schema, Map<String, List<Column>> storedColumns, List<String> droppedNames, long renameCount) {
     private static final ByteString PLAIN_PREFIX = ByteString.copyFromUtf8("varve.table.v1\n");
 
     /** Makes a reader that ignores stored names refuse the table. */
@@ -37,10 +39,11 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
     private static final String STORED_NAME_KEY = "varve.stored_name.";
     private static final String STORED_TYPE_KEY = "varve.stored_type.";
     private static final String DROPPED_NAME_KEY = "varve.dropped_name.";
+    private static final String RENAME_COUNT_KEY = "varve.rename_count";
 
     static StoredSchema ofNewTable(TableSchema schema) {
         return new StoredSchema(
-                schema, schema.columns().stream().collect(Collectors.toMap(Column::name, List::of)), List.of());
+                schema, schema.columns().stream().collect(Collectors.toMap(Column::name, List::of)), List.of(), 0);
     }
 
     static boolean isTypedTable(ByteString metadata) {
@@ -79,7 +82,10 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
             storedColumns.put(column.name(), parseStoredColumns(field, column));
         }
         StoredSchema result = new StoredSchema(
-                new TableSchema(columns), storedColumns, readList(arrowSchema.getCustomMetadata(), DROPPED_NAME_KEY));
+                new TableSchema(columns),
+                storedColumns,
+                readList(arrowSchema.getCustomMetadata(), DROPPED_NAME_KEY),
+                Long.parseLong(arrowSchema.getCustomMetadata().getOrDefault(RENAME_COUNT_KEY, "0")));
         List<String> names = result.listStoredNames();
         checkArgument(Set.copyOf(names).size() == names.size(), "the stored names %s are not distinct", names);
         return result;
@@ -129,8 +135,16 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
         }
         Map<String, String> metadata = new TreeMap<>();
         droppedNames.forEach(name -> metadata.put(DROPPED_NAME_KEY + metadata.size(), name));
-        ByteString prefix = equals(ofNewTable(schema)) ? PLAIN_PREFIX : MAPPED_PREFIX;
+        if (renameCount != 0) {
+            metadata.put(RENAME_COUNT_KEY, Long.toString(renameCount));
+        }
+        ByteString prefix = withRenameCount(0).hasOriginalColumns() ? PLAIN_PREFIX : MAPPED_PREFIX;
         return Bytes.concat(prefix.toByteArray(), new Schema(fields, metadata).serializeAsMessage());
+    }
+
+    /** Returns whether no column was ever renamed, widened or dropped. */
+    boolean hasOriginalColumns() {
+        return equals(ofNewTable(schema));
     }
 
     /** Returns {@code column} with the case that its name has in the table. */
@@ -173,7 +187,8 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
 
     StoredSchema renameColumn(String oldName, String newName) {
         Column column = schema.getColumn(oldName);
-        return replaceColumn(column, new Column(newName, column.type()), getStoredColumns(column.name()));
+        return replaceColumn(column, new Column(newName, column.type()), getStoredColumns(column.name()))
+                .withRenameCount(renameCount + 1);
     }
 
     StoredSchema widenColumn(String name, ColumnType type) {
@@ -206,20 +221,26 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
                 dropped);
     }
 
-    /** Reverts the renames since {@code earlier}. A newer column whose name is then taken gets an unused one. */
+    /** Reverts the renames since {@code earlier}. */
     StoredSchema withNamesOf(StoredSchema earlier) {
         Map<Column, String> earlierNames = new HashMap<>();
         earlier.storedColumns.forEach((name, stored) -> earlierNames.put(stored.get(0), name));
+        return withNames(earlierNames);
+    }
+
+    /** Renames each column of which {@code names} has a stored column. Another one whose name is then taken gets an unused one. */
+    StoredSchema withNames(Map<Column, String> names) {
         Set<String> usedNames = new TreeSet<>(Column.NAME_ORDER);
-        storedColumns.values().stream()
-                .map(stored -> earlierNames.get(stored.get(0)))
-                .filter(Objects::nonNull)
-                .forEach(usedNames::add);
+        listStoredColumns().stream().map(names::get).filter(Objects::nonNull).forEach(usedNames::add);
         List<Column> columns = new ArrayList<>();
         Map<String, List<Column>> renamed = new HashMap<>();
         for (Column column : schema.columns()) {
             List<Column> stored = getStoredColumns(column.name());
-            String name = earlierNames.get(stored.get(0));
+            String name = stored.stream()
+                    .map(names::get)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
             if (name == null) {
                 name = column.name();
                 for (int number = columns.size(); !usedNames.add(name); number++) {
@@ -229,7 +250,11 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
             columns.add(new Column(name, column.type()));
             renamed.put(name, stored);
         }
-        return new StoredSchema(new TableSchema(columns), renamed, droppedNames);
+        return new StoredSchema(new TableSchema(columns), renamed, droppedNames, renameCount);
+    }
+
+    private StoredSchema withRenameCount(long count) {
+        return new StoredSchema(schema, storedColumns, droppedNames, count);
     }
 
     private StoredSchema replaceColumn(Column column, Column replacement, List<Column> stored) {
@@ -247,7 +272,8 @@ record StoredSchema(TableSchema schema, Map<String, List<Column>> storedColumns,
                                 Column::name,
                                 column ->
                                         column.name().equals(changedName) ? stored : getStoredColumns(column.name()))),
-                dropped);
+                dropped,
+                renameCount);
     }
 
     /** Uses the column's name unless a block may already have it. */

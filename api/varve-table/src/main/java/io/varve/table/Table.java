@@ -112,21 +112,24 @@ public final class Table {
     /** Like {@link #newAppender(TableSchema, String)}, with a {@code requestId} that the caller saved. */
     public TableAppender newAppender(
             TableSchema schema, @Nullable String idempotencyKey, @Nullable RequestId requestId) {
+        CallStart callStart = CallStart.readClocks();
         TableTransaction transaction = TableTransaction.begin(database, idempotencyKey, requestId);
-        return new TableAppender(transaction, transaction.newAppend(name, schema));
+        return new TableAppender(transaction, transaction.addWriter(name, schema, null, callStart));
     }
 
     /** Like {@link #newAppender(TableSchema, String)}, for an {@linkplain TableTransaction#newUpsert upsert}. */
     public TableAppender newUpserter(TableSchema schema, List<String> keyColumns, @Nullable String idempotencyKey) {
+        CallStart callStart = CallStart.readClocks();
         TableTransaction transaction = TableTransaction.begin(database, idempotencyKey);
-        return new TableAppender(transaction, transaction.newUpsert(name, schema, keyColumns));
+        return new TableAppender(transaction, transaction.addWriter(name, schema, keyColumns, callStart));
     }
 
     /** Like {@link #newAppender(TableSchema, String)}, but the commit also deletes the rows that {@code filter} selects. */
     public TableAppender newReplacer(TableSchema schema, RowFilter filter, @Nullable String idempotencyKey) {
+        CallStart callStart = CallStart.readClocks();
         TableTransaction transaction = TableTransaction.begin(database, idempotencyKey);
         transaction.deleteRows(name, filter);
-        return new TableAppender(transaction, transaction.newAppend(name, schema));
+        return new TableAppender(transaction, transaction.addWriter(name, schema, null, callStart));
     }
 
     /**

@@ -145,6 +145,13 @@ final class TableEdit {
         }
     }
 
+    /** Gives the columns of {@code schema} the names that they had at {@code callStart}, before the first base was read. */
+    void revertRenames(TableSchema schema, CallStart callStart) {
+        if (base != null && !base.getStoredSchema().hasOriginalColumns()) {
+            base = new NameResolver(database, callStart, /* isBlocking= */ true).revertRenames(schema, base);
+        }
+    }
+
     /** Throws {@link TableException} unless the base has the columns that the operations read and write. */
     void checkColumns() {
         TableSnapshot table = base;

@@ -1,6 +1,7 @@
 package io.varve.table;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
@@ -8,8 +9,10 @@ import io.varve.client.TableInfo;
 import io.varve.protocol.BufferPool;
 import io.varve.protocol.v1.FailureCode;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -96,6 +99,13 @@ public final class TableSnapshot {
     /** Returns this version with the column names of an {@code earlier} one. Blocks are the same under either. */
     TableSnapshot withNamesOf(TableSnapshot earlier) {
         return new TableSnapshot(snapshot, info, schema.withNamesOf(earlier.schema));
+    }
+
+    /** Returns this version with the names of {@code written} for the columns that have {@code storedColumns}. */
+    TableSnapshot withNames(TableSchema written, List<Column> storedColumns) {
+        Map<Column, String> names = new HashMap<>();
+        Streams.forEachPair(storedColumns.stream(), written.columns().stream().map(Column::name), names::put);
+        return new TableSnapshot(snapshot, info, schema.withNames(names));
     }
 
     Iterable<BlockInfo> listBlocks(List<ColumnRange> ranges) {

@@ -80,7 +80,7 @@ public final class TableTransaction implements AutoCloseable {
 
     /** Starts an append of rows that have {@code schema}: any of the table's columns. It creates an absent table. */
     public TableWriter newAppend(String table, TableSchema schema) {
-        return addWriter(table, schema, null);
+        return addWriter(table, schema, null, CallStart.readClocks());
     }
 
     /**
@@ -88,7 +88,7 @@ public final class TableTransaction implements AutoCloseable {
      * repeated or has a null fails the transaction, as does a replaced row with a value in a column that {@code schema} lacks.
      */
     public TableWriter newUpsert(String table, TableSchema schema, List<String> keyColumns) {
-        return addWriter(table, schema, keyColumns);
+        return addWriter(table, schema, keyColumns, CallStart.readClocks());
     }
 
     /**
@@ -166,19 +166,25 @@ public final class TableTransaction implements AutoCloseable {
         return snapshot;
     }
 
-    private TableWriter addWriter(String table, TableSchema schema, @Nullable List<String> keyColumns) {
+    /** {@code keyColumns} is null for an append. */
+    TableWriter addWriter(String table, TableSchema schema, @Nullable List<String> keyColumns, CallStart callStart) {
         return runStep(() -> {
             TableEdit edit = getEdit(table);
             if (keyColumns != null) {
                 edit.checkUnwritten();
             }
             if (!isCommitted) {
+                Snapshot earlierSnapshot = snapshot;
+                boolean isFirstRead = edit.getBase() == null;
                 retrySteps(
                         () -> {
                             edit.readBase(getSnapshot(), /* mayCreate= */ true);
                             return edit;
                         },
                         /* retriesExpiry= */ true);
+                if (isFirstRead && !getSnapshot().equals(earlierSnapshot)) {
+                    edit.revertRenames(schema, callStart);
+                }
             }
             TableWriter writer = new TableWriter(this, edit, schema, keyColumns);
             edit.addWriter(writer);
