@@ -21,10 +21,31 @@ the table still has the earlier column, renamed or dropped. The model accepts th
 **Review.** An independent review showed on a slow link that the age omits the latency of its own request. The suggestion was to subtract the age at the reply, which would refuse
 valid appends that begin just after a swap. The client's clock now decides within that request's duration, and is ignored beyond it. `BatchAppendTest.followsRenameWithinLatencyOfItsReads` shows it.
 
-**Limits.** With a client's clock that is ahead, a change within that latency still counts as earlier than the call. So does a change that restores exactly the remembered schema, because
-the commit then has no conflict, and one before the first read of a Java append of several blocks. Each overlaps the call, and the result is that of an append just after it.
+**Remaining cases.** A second review and the known issues listed more. Each now has a test that failed before its fix.
 
-**Test.** `RunningWriteTest`, `test_schema_changes.py` and `SnapshotTest.selectsVersionByAge`.
+| The swap was missed | Fix |
+|---|---|
+| If it restored the remembered schema, so that the commit had no conflict | Each rename raises a count in the metadata |
+| Before the first read of a large Java append, an appender, an upserter, a replacer or a transaction's writer | They use the small append's check, `NameResolver` |
+| With a client's clock that is ahead or behind | The reply has the leader's time. A client whose clock contradicts it takes the earliest start that is possible |
+| With a leader of 0.3.0, which ignores the age | Its reply lacks that time, and the client's clock decides |
+| By a first append whose start version has expired | Each name then denotes the column that was created with it |
+| While a small Python append waited for capacity | The time and the cached schema are taken before that wait |
 
-**Cost.** The field `GetSnapshot.as_of_age_ms` and `Database.getSnapshotByAge`. An append that finds an unknown schema makes one or two more reads. A leader of
-0.3.0 returns the latest version, so the names decide as before. Speed was not measured.
+**Why no rule is exact.** Take two runs in which the leader sees the same messages at the same times, and the client has the same readings of its clocks. In the
+first, requests take 2 s and replies none, the client's clock is 2 s ahead, and the swap comes 1 s after the call's start. In the second, requests take no time and replies 2 s,
+the clock is right, and the swap ended 1 s before the call. The first call means the old names and the second the new ones, but no process can tell the runs apart.
+So every rule misplaces the first call or fails the second, and following the columns would misplace the second. That is also why an append in transit is refused and
+not redirected. The rule is right whenever the clocks are. Always taking the earliest start would avoid the first error, but refuse plain sequential use on a slow link.
+A step of the leader's clock is the same case.
+
+**Still open.** A restore can bring back the remembered metadata with its count. Catching that needs the commit to name a version of the table, and so a read before
+each new writer's first append; that was not built. If the start version has expired, only the remembered or the original names are known. Refusing whenever those
+differ from the current ones at all would fail valid appends beside every expiry on a table with an old rename. In each case the change overlaps the call, and the result is that of an append just after it.
+
+**Test.** `NameSwapTest`, `RunningWriteTest`, `test_schema_changes.py`, `SnapshotTest.selectsVersionByAge` and `reportsTimeOfAge`. Two cases of `NameSwapTest` and one of
+`test_start_time_is_not_late_after_slow_request` are expected to fail.
+
+**Cost.** The fields `GetSnapshot.as_of_age_ms` and `SnapshotDescriptor.age_time_ms`, `Database.getSnapshotByAge`, `Snapshot.getAgeTime` and the metadata key
+`varve.rename_count`. An append that finds an unknown schema, and a writer that opens on a table with a changed column, make one to three more reads. With a wrong clock, a valid append is
+refused for one read's duration after a swap, or with a leader of 0.3.0, for as long as the clock is behind. Speed was not measured.
