@@ -7,6 +7,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.engine.stream.DeclarationCheck;
 import io.varve.engine.stream.SlotListing;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamRecord;
@@ -62,7 +63,9 @@ final class StreamCheck {
 
     private CompletableFuture<Void> checkStream(long streamId, @Nullable SlotListing listing) {
         return StreamRecord.readRecord(store, streamId).thenCompose(record -> {
+            CompletableFuture<Void> slotCheck = CompletableFuture.completedFuture(null);
             if (listing != null) {
+                slotCheck = DeclarationCheck.checkDeclaredSlots(store, listing, record);
                 listing.findZonesDamage().ifPresent(report::addDamage);
                 report.objectCount += listing.getKeyCount();
                 report.objectBytes += listing.getByteCount();
@@ -70,8 +73,8 @@ final class StreamCheck {
             }
             // The zones of an ended stream may have been retired.
             return record.hasEnded() && !StreamLayout.isZonal(streamId)
-                    ? checkSeal(record)
-                    : CompletableFuture.completedFuture(null);
+                    ? slotCheck.thenCompose(ignored -> checkSeal(record))
+                    : slotCheck;
         });
     }
 

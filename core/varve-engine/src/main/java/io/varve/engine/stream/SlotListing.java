@@ -251,6 +251,15 @@ public final class SlotListing {
         return segmentSlots.isEmpty() ? -1 : segmentSlots.last();
     }
 
+    /** Returns the first slot from {@code firstSlot} that has no segment. */
+    long findGapSlot(long firstSlot) {
+        long slot = firstSlot;
+        while (segmentSlots.contains(slot)) {
+            slot++;
+        }
+        return slot;
+    }
+
     List<SegmentCopy> listSegmentCopies() {
         return keysByStore.entrySet().stream()
                 .flatMap(keys -> keys.getValue().stream()

@@ -199,9 +199,18 @@ final class StreamCollector {
                         .toList())
                 .thenCompose(records -> {
                     return Futures.collectResults(IntStream.range(0, records.size())
-                            .mapToObj(index -> collectStream(listings.get(index), records.get(index), namedStreams))
+                            .mapToObj(index -> checkEnd(listings.get(index), records.get(index))
+                                    .thenCompose(ignored ->
+                                            collectStream(listings.get(index), records.get(index), namedStreams)))
                             .toList());
                 });
+    }
+
+    /** A segment that disproves the published end is the only evidence of a loss, so its stream is kept for fsck. */
+    private CompletableFuture<Void> checkEnd(SlotListing listing, StreamRecord record) {
+        return record.hasEnded()
+                ? DeclarationCheck.checkDeclaredSlots(store, listing, record)
+                : CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<Void> collectStream(

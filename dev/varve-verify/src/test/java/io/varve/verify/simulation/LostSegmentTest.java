@@ -271,7 +271,21 @@ final class LostSegmentTest extends StreamTestBase {
         verifyLossInLongStream(40, 50);
     }
 
+    @Test
+    void fsckFindsSegmentBetweenSamples() {
+        loseSlotsOfLongStream(40, 2);
+
+        assertFsckReportsLoss();
+    }
+
     private void verifyLossInLongStream(int lostCount, int laterCount) {
+        loseSlotsOfLongStream(lostCount, laterCount);
+
+        assertRefusedUntilRestored(
+                second.shards.get(0).takeOver(1), LONG_LOG_COMMIT_COUNT + 1L + lostCount + laterCount);
+    }
+
+    void loseSlotsOfLongStream(int lostCount, int laterCount) {
         first.holdCheckpoints();
         commitBlocks(LONG_LOG_COMMIT_COUNT);
         replicateCommit();
@@ -279,9 +293,6 @@ final class LostSegmentTest extends StreamTestBase {
         loseObjects(listUnreplicatedKeys());
         commitBlocks(laterCount);
         first.process.kill();
-
-        assertRefusedUntilRestored(
-                second.shards.get(0).takeOver(1), LONG_LOG_COMMIT_COUNT + 1L + lostCount + laterCount);
     }
 
     @Test
@@ -315,7 +326,7 @@ final class LostSegmentTest extends StreamTestBase {
         }
     }
 
-    private List<String> listUnreplicatedKeys() {
+    List<String> listUnreplicatedKeys() {
         return listSegmentKeys().stream()
                 .filter(key -> !replicatedKeys.contains(key))
                 .toList();
@@ -363,13 +374,17 @@ final class LostSegmentTest extends StreamTestBase {
                 .withThrowableThat()
                 .withMessageContaining("'" + getFirstLostKey() + "'");
         assertReadIsRefused();
-        assertThat(environment.await(Fsck.checkStore(objects, environment)).findings())
-                .extracting(FsckReport.Finding::key)
-                .containsExactly(getFirstLostKey());
+        assertFsckReportsLoss();
 
         objects.delete(List.copyOf(lostObjects.keySet())).join();
         lostObjects.forEach((key, bytes) -> objects.putIfAbsent(key, bytes).join());
         second.takeOver(0);
         assertThat(second.commitBlock(0)).isEqualTo(acknowledgedVersion + 1);
+    }
+
+    void assertFsckReportsLoss() {
+        assertThat(environment.await(Fsck.checkStore(objects, environment)).findings())
+                .extracting(FsckReport.Finding::key)
+                .containsExactly(getFirstLostKey());
     }
 }
