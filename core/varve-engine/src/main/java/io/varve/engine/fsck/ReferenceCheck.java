@@ -78,8 +78,16 @@ final class ReferenceCheck {
     }
 
     CompletableFuture<Void> checkFamilies() {
-        List<CompletableFuture<Void>> scans =
-                Arrays.stream(Family.values()).map(this::checkFamily).toList();
+        CompletableFuture<Void> liveBlockScan = checkFamily(Family.BLOCKS);
+        List<CompletableFuture<Void>> scans = Arrays.stream(Family.values())
+                .map(family -> switch (family) {
+                    case BLOCKS -> liveBlockScan;
+                    // A later snapshot can have a block here that the scan of live blocks had not reached.
+                    case REMOVED_BLOCKS ->
+                        liveBlockScan.exceptionally(error -> null).thenCompose(ignored -> checkFamily(family));
+                    default -> checkFamily(family);
+                })
+                .toList();
         return Futures.collectResults(scans.stream().map(report::catchDamage).toList())
                 .thenRun(() -> {
                     if (unreferencedBlockCount > 0

@@ -160,6 +160,44 @@ class FsckTest {
         assertThat(fixture.environment.await(check).isDamaged()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsDamagedBlockAfterChangeOfSnapshot(boolean isBlockRemoved) {
+        IntStream.range(0, 24).forEach(index -> replaceBlocks(100, List.of()));
+        List<String> intactKeys = fixture.listKeys("data/");
+        replaceBlocks(1, List.of());
+        String damagedKey = fixture.listKeys("data/").stream()
+                .filter(key -> !intactKeys.contains(key))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = ByteString.copyFrom(fixture.readObject(damagedKey)).toByteArray();
+        bytes[0] ^= 1;
+        fixture.replaceObject(damagedKey, bytes);
+        fixture.environment.runFor(Duration.ofSeconds(10));
+        StoreConnection connection = fixture.connectStore();
+        connection.holdRequests("get .*/data/.*");
+        CompletableFuture<FsckReport> check = Fsck.checkStore(connection, fixture.environment);
+        fixture.environment.runFor(Duration.ofSeconds(10));
+
+        // This repacks the other objects, and replaces the index files of the first snapshot.
+        replaceBlocks(
+                1,
+                LongStream.rangeClosed(1, 2400)
+                        .filter(id -> id % 2 == 1)
+                        .boxed()
+                        .toList());
+        if (isBlockRemoved) {
+            Request.Builder removal = fixture.newCommit();
+            removal.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(2401);
+            assertThat(leader.execute(removal).hasReceipt()).isTrue();
+        }
+        fixture.environment.runFor(Duration.ofSeconds(60));
+        assertThat(fixture.listKeys("data/")).contains(damagedKey).doesNotContainAnyElementsOf(intactKeys);
+        connection.releaseRequests();
+
+        assertDamage(fixture.environment.await(check), FsckReport.Kind.CORRUPT, damagedKey);
+    }
+
     @Test
     @Tag("slow")
     void slowCheckEndsWhileVersionsExpire() {
