@@ -31,6 +31,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PolicyTest {
     private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
@@ -113,6 +114,23 @@ class PolicyTest {
         commitBlocks("h");
         assertThat(leader.getUsage().getStoredBytes()).isEqualTo(4 * blockBytes);
         assertThat(leader.readTable(3)).containsExactly("d", "e", "g", "h");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A rewrite that does not enlarge the latest version is always allowed",
+            withExceptions = AssertionError.class)
+    void byteQuotaBoundsTheHistoryOfRewrites() {
+        commitBlocks("a");
+        long maxBytes = 4 * leader.getUsage().getStoredBytes();
+        setPolicy(null, PolicySettings.newBuilder().setMaxBytes(maxBytes));
+        for (long blockId = 1; blockId <= 20; blockId++) {
+            Request.Builder rewrite = fixture.newCommit("b");
+            rewrite.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(blockId);
+            leader.execute(rewrite);
+        }
+
+        assertThat(leader.getUsage().getStoredBytes()).isLessThanOrEqualTo(maxBytes);
     }
 
     @Test
