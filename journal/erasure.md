@@ -38,13 +38,7 @@ checkpoint has left it; before, its remaining slots waited for a later sweep tha
 
 ## A shard that cannot checkpoint
 
-It holds back the trim position of its stream, so every erasure waits. That remains. Its segments also hold other shards' sections, a segment is
-written only once (S1), and it is the only copy of the stuck shard's commits. Deleting it would lose those, and reporting completion would be false.
-Reading the remaining segments would free the erasures of shards that never shared that stream, but not those of its neighbors. A full fix needs the
-stuck shard's sections copied out of the stream, which is a checkpoint by another name.
-
-This delays an erasure and falsifies nothing: R16 keeps it incomplete, no commit is deleted, and it ends by itself once the shard has a checkpoint
-(`erasureWaitsForTheStreamOfAnEarlierLeader`). The cluster's health names the shard meanwhile. `StalledShardTest.erasureEndsWhileAnotherShardCannotCheckpoint` is expected to fail.
+It holds back the trim position of its stream, so every erasure waited for it, until [segments were redacted](bug-stalled-shard-blocks-erasures.md).
 
 ## Measurements
 

@@ -1,0 +1,28 @@
+# One shard without a checkpoint stopped every erasure
+
+**Found by** the design of [erasure](erasure.md), which recorded it as a limit.
+
+**Symptom.** While one shard had no leader or could not write its index, no erasure in the cluster completed, and its last leader deleted no log segment.
+
+**Cause.** A stream is trimmed only below its first section that no root covers, and an erasure waited for the deletion of all segments of all streams.
+
+**Fix.** An erasure waits only for the segments with content of its own shard. After two minutes, its node reads the remaining ones, and swaps each for a copy without the sections that roots cover (R37).
+Copying the stalled shard's sections elsewhere was rejected: that needs a swap of its root, which may be what fails, and a new kind of extent.
+
+**Why R37 is safe.**
+
+| Risk | Argument |
+|---|---|
+| A needed section is removed | The condition is that of trimming (S5), applied to one section. A root that cannot be read covers nothing |
+| The swap damages the other sections | Their records are under the footer's checksum. Their blocks are not, so the segment is read twice and compared. Offsets stay, so cached footers and locations remain valid |
+| A late or concurrent swap | Every variant has all uncovered sections, because checkpoints only advance (R7) |
+| The writer takes the new bytes for a seal (R1) | Only slots that the stream record declares durable are swapped |
+| A walker with an earlier root omits commits | The redacted section starts after that walker's log ends. Release 0.3.0 checks that too |
+| A read, a backup or `fsck` has located a block there | Its checksum fails, and the footer shows the range as redacted. It then counts as missing, and is read from its pack |
+| An erasure completes early | It ends only at a complete listing in which each earlier key, at its listed size, is known to have no section of the shard. A late copy is a new key, or has the original size |
+
+**Tests.** `StalledShardTest.erasureEndsWhileAnotherShardCannotCheckpoint` failed without the fix. `RedactionTest` searches all stores for the erased bytes, recovers the stalled shard, and detects three rule mutations.
+120 seeds of the simulation passed with a delay of zero in place of two minutes. Their redactions were not counted.
+
+**Cost.** Only during such a stall: two reads and a write for each retained key, and a read by each other node with a waiting erasure. A segment gains one field.
+A process of 0.3.0 with an outdated root can report a redacted block as corrupt, or fail one takeover.
