@@ -38,6 +38,11 @@ the next poll repeats them.
 
 A second independent test of the clients found two more cases. `isDone` ran the dependent stages of an abandoned poll, and the next poll repeated the page. It now counts as received.
 
-**The other is open.** A timed-out wait for `allOf(poll)`, `anyOf`, or another future's `thenCompose` or `thenCombine` skips the page. No fix exists within `pollAsync`: those futures are not the
-poll's, and it sees the same calls whether a wait for them timed out or not. Repeating the page in both cases would break every program that composes polls. `watch(version).pollAsync()` has an explicit position.
-`ChangeFeedTest.nextPollReturnsVersionsAfterTimeoutOfCombinedFuture` is expected to fail.
+In the other, a timed-out wait for `allOf(poll)`, `anyOf`, or another future's `thenCompose` or `thenCombine` skipped the page. It was first judged unfixable, because the poll's future sees the same calls whether
+such a wait timed out or not. That argument overlooked the list: a caller that has received versions reads it.
+
+The list is now a `FeedPage`. Unless a wait or a stage of the poll itself has taken it, it counts as returned at its first read. A poll that begins earlier fetches the same versions, and whichever list is read first
+has them. So a program that reads its pages late still gets each version once. Emptying an unread page at the next poll would starve a program that always polls before it reads.
+
+`nextPollReturnsVersionsAfterTimeoutOfCombinedFuture` fails without this in all five forms. `composedPollsReturnEachVersionOnce` covers late reads.
+The cost: with a combined future, `getLastVersion` and the next poll do not advance until the list is read. A function of the caller that reads the list has received its versions, even if its result is then discarded.

@@ -38,7 +38,7 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
         List<VersionInfo> received = lastPoll == null ? List.of() : lastPoll.getReceivedVersions();
         return received.isEmpty()
                 ? lastVersion
-                : received.get(received.size() - 1).version();
+                : Math.max(lastVersion, received.get(received.size() - 1).version());
     }
 
     /** Returns the next versions as soon as there are any, or an empty list after about a second. */
@@ -48,7 +48,8 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
 
     /**
      * If the future, a stage that its methods return or a wait for one times out or is cancelled, the next poll returns its
-     * versions. It cannot observe a future that took it as an argument, such as that of {@code allOf}.
+     * versions. If the future is passed to another, as in {@code allOf} or {@code thenCompose}, its versions count as returned
+     * only at the first read of the list, which omits those that another poll has returned by then.
      */
     public CompletableFuture<List<VersionInfo>> pollAsync() {
         Call<List<VersionInfo>> call = startPoll();
@@ -58,7 +59,7 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
         }
         call.toFuture().whenComplete((versions, error) -> {
             if (error == null) {
-                poll.completeWith(versions);
+                poll.completeWith(new FeedPage(this, () -> claimVersions(poll, versions)));
             } else {
                 poll.getFuture().completeExceptionally(error);
             }
@@ -121,10 +122,25 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
         }
     }
 
-    private synchronized List<VersionInfo> advancePast(List<VersionInfo> versions) {
-        if (!versions.isEmpty()) {
-            lastVersion = versions.get(versions.size() - 1).version();
+    /** Returns the content of the page of {@code poll} at its first read. */
+    private synchronized List<VersionInfo> claimVersions(FeedPoll poll, List<VersionInfo> versions) {
+        if (poll == lastPoll) {
+            // A wait can still time out, so getLastVersion derives the position from the poll.
+            return selectAfter(lastVersion, versions);
         }
-        return versions;
+        return poll.isAbandoned() ? List.of() : advancePast(versions);
+    }
+
+    /** Returns those of {@code versions} that were not returned before. */
+    private synchronized List<VersionInfo> advancePast(List<VersionInfo> versions) {
+        List<VersionInfo> remaining = selectAfter(getLastVersion(), versions);
+        if (!remaining.isEmpty()) {
+            lastVersion = remaining.get(remaining.size() - 1).version();
+        }
+        return remaining;
+    }
+
+    private static List<VersionInfo> selectAfter(long afterVersion, List<VersionInfo> versions) {
+        return versions.stream().filter(info -> info.version() > afterVersion).toList();
     }
 }

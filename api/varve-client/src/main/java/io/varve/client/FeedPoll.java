@@ -17,16 +17,21 @@ final class FeedPoll {
 
     // Guarded by this.
     private final List<Stage<?>> stages = new ArrayList<>(List.of(future));
-    private @Nullable List<VersionInfo> page;
+    private @Nullable FeedPage page;
     private boolean isAbandoned;
+    private boolean isAwaited;
+
+    /** Whether a future that is no {@link Stage} depends on one, so that a wait can time out unobserved. */
+    private boolean isCombined;
 
     CompletableFuture<List<VersionInfo>> getFuture() {
         return future;
     }
 
-    void completeWith(List<VersionInfo> versions) {
+    void completeWith(FeedPage versions) {
         synchronized (this) {
             isAbandoned |= stages.removeIf(Stage::hasEnded);
+            isCombined = stages.stream().mapToInt(Stage::getNumberOfDependents).sum() >= stages.size();
             page = versions;
             if (isAbandoned) {
                 return;
@@ -36,7 +41,14 @@ final class FeedPoll {
     }
 
     synchronized List<VersionInfo> getReceivedVersions() {
-        return page != null && !isAbandoned && future.hasValue(page) ? page : List.of();
+        if (page == null || isAbandoned || !future.holdsPage()) {
+            return List.of();
+        }
+        return isAwaited || page.isRead() || (stages.size() > 1 && !isCombined) ? page : List.of();
+    }
+
+    synchronized boolean isAbandoned() {
+        return isAbandoned;
     }
 
     private void releasePage() {
@@ -52,7 +64,7 @@ final class FeedPoll {
     private final class Stage<T> extends CompletableFuture<T> {
         @Override
         public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
-            resumePoll();
+            resumePoll(/* isWait= */ true);
             try {
                 return super.get(timeout, unit);
             } catch (InterruptedException | TimeoutException e) {
@@ -63,7 +75,7 @@ final class FeedPoll {
 
         @Override
         public T get() throws InterruptedException, ExecutionException {
-            resumePoll();
+            resumePoll(/* isWait= */ true);
             try {
                 return super.get();
             } catch (InterruptedException e) {
@@ -74,7 +86,7 @@ final class FeedPoll {
 
         @Override
         public T join() {
-            resumePoll();
+            resumePoll(/* isWait= */ true);
             return super.join();
         }
 
@@ -104,7 +116,7 @@ final class FeedPoll {
                     stages.add(dependent);
                 }
             }
-            resumePoll();
+            resumePoll(/* isWait= */ false);
             return dependent;
         }
 
@@ -112,17 +124,18 @@ final class FeedPoll {
             return super.isDone();
         }
 
-        boolean hasValue(T value) {
-            return hasEnded() && !isCompletedExceptionally() && value.equals(super.join());
+        boolean holdsPage() {
+            return hasEnded() && !isCompletedExceptionally() && super.join() instanceof FeedPage;
         }
 
         /** A stage that ended before the page arrived cannot deliver it. */
-        private void resumePoll() {
+        private void resumePoll(boolean isWait) {
             synchronized (FeedPoll.this) {
                 if (!stages.contains(this)) {
                     return;
                 }
                 isAbandoned = false;
+                isAwaited |= isWait;
             }
             releasePage();
         }

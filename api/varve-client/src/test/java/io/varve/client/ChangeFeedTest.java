@@ -5,18 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     @Test
@@ -97,20 +100,86 @@ class ChangeFeedTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A future cannot observe a wait for one that another class derived from it",
-            withExceptions = AssertionError.class)
-    void nextPollReturnsVersionsAfterTimeoutOfCombinedFuture() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(strings = {"allOf", "allOfStage", "anyOf", "thenCompose", "thenCombine"})
+    void nextPollReturnsVersionsAfterTimeoutOfCombinedFuture(String form) throws InterruptedException {
         BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
         try (VarveClient client = connectClient(callbacks)) {
             ChangeFeed feed = client.getDatabase("acme").watch(0);
-            CompletableFuture<Void> combined = CompletableFuture.allOf(feed.pollAsync());
+            CompletableFuture<?> combined = switch (form) {
+                case "allOf" -> CompletableFuture.allOf(feed.pollAsync());
+                case "allOfStage" -> CompletableFuture.allOf(feed.pollAsync().exceptionally(error -> List.of()));
+                case "anyOf" -> CompletableFuture.anyOf(feed.pollAsync(), new CompletableFuture<>());
+                case "thenCompose" -> composePoll(feed);
+                default -> CompletableFuture.completedFuture(0).thenCombine(feed.pollAsync(), (ignored, page) -> page);
+            };
             assertThatThrownBy(() -> combined.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
             callbacks.take().run();
 
             assertThat(feed.getLastVersion()).isZero();
+            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(1L, 2L);
         }
+    }
+
+    /** The caller reads each page only after {@code lag} later polls have completed. */
+    @ParameterizedTest
+    @CsvSource({"0, 12", "1, 6", "2, 4"})
+    void composedPollsReturnEachVersionOnce(int lag, long expectedLastVersion) throws InterruptedException {
+        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+        try (VarveClient client = connectClient(callbacks)) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            Queue<List<VersionInfo>> pages = new ArrayDeque<>();
+            List<VersionInfo> received = new ArrayList<>();
+            for (int index = 0; index < 6; index++) {
+                CompletableFuture<List<VersionInfo>> composed = composePoll(feed);
+                callbacks.take().run();
+                pages.add(composed.join());
+                if (pages.size() > lag) {
+                    received.addAll(pages.remove());
+                }
+            }
+            pages.forEach(received::addAll);
+
+            assertThat(received)
+                    .extracting(VersionInfo::version)
+                    .isEqualTo(LongStream.rangeClosed(1, expectedLastVersion)
+                            .boxed()
+                            .toList());
+            assertThat(feed.getLastVersion()).isEqualTo(expectedLastVersion);
+        }
+    }
+
+    @Test
+    void unreadPageOfDirectWaitKeepsItsVersions() {
+        try (VarveClient client = VarveClient.connect(ChangeFeedTest::returnTwoVersions)) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            List<VersionInfo> first = feed.pollAsync().join();
+
+            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(3L, 4L);
+            assertThat(first).extracting(VersionInfo::version).containsExactly(1L, 2L);
+        }
+    }
+
+    @Test
+    void lateStageOfAbandonedPollDoesNotAdvanceFeed() throws InterruptedException {
+        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+        try (VarveClient client = connectClient(callbacks)) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            Queue<Runnable> stageTasks = new ArrayDeque<>();
+            CompletableFuture<Integer> count = feed.pollAsync().thenApplyAsync(List::size, stageTasks::add);
+            callbacks.take().run();
+            assertThatThrownBy(() -> count.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            CompletableFuture<List<VersionInfo>> next = feed.pollAsync();
+            stageTasks.remove().run();
+            callbacks.take().run();
+
+            assertThat(next.join()).extracting(VersionInfo::version).containsExactly(1L, 2L);
+            assertThat(count.join()).isZero();
+        }
+    }
+
+    private static CompletableFuture<List<VersionInfo>> composePoll(ChangeFeed feed) {
+        return CompletableFuture.completedFuture(feed).thenCompose(ChangeFeed::pollAsync);
     }
 
     private static VarveClient connectClient(BlockingQueue<Runnable> callbacks) {
