@@ -232,10 +232,12 @@ public final class MutationOperation implements Operation, Waiter {
 
     @Override
     public void wakeUp() {
+        String cause = context.router().getConnectionFailure();
         failBeforeSend(
                 FailureCode.UNREACHABLE,
                 "No leader answered within the timeout of "
-                        + context.options().timeout().toMillis() + " ms");
+                        + context.options().timeout().toMillis() + " ms"
+                        + (cause == null ? "" : "; last failure: " + cause));
     }
 
     @Override

@@ -52,6 +52,7 @@ public final class Router {
     private final DeadlineQueue deadlines;
     private final EventLoop eventLoop;
     private volatile boolean hasConnected;
+    private volatile @Nullable String connectionFailure;
 
     public Router(
             ShardMap shardMap,
@@ -71,6 +72,11 @@ public final class Router {
     /** Returns whether any node has ever replied. */
     public boolean hasConnected() {
         return hasConnected;
+    }
+
+    /** Returns the message of the last connection failure, or null if a node has replied since. */
+    public @Nullable String getConnectionFailure() {
+        return connectionFailure;
     }
 
     /** Prefers the leader, then the standby, then any node. {@code failedNode} got the previous, unsuccessful attempt. */
@@ -234,7 +240,7 @@ public final class Router {
             return !binding.isBound();
         }
         // A node of release 0.3.0 names its cluster only in its status.
-        return kind == Requests.Kind.READ && !hasConnected && binding.expectsCluster() && node != fallbackNode;
+        return kind != Requests.Kind.NODE && !hasConnected && binding.expectsCluster() && node != fallbackNode;
     }
 
     /** A handler in this process has no address that another could take. */
@@ -274,13 +280,15 @@ public final class Router {
                 || Failures.hasCode(response, FailureCode.CONNECTION_LOST)
                 || (Failures.hasCode(response, FailureCode.UNAUTHENTICATED) && binding.isBound())) {
             selection.node().recordConnectionFailure();
+            connectionFailure = response.getFailure().getMessage();
             return;
         } else if (Failures.hasCode(response, FailureCode.TIMEOUT)) {
             return;
         }
         selection.node().recordReply(response.getCluster().getFiltered(), sendNanos, nowNanos);
-        if (!hasConnected) {
+        if (!hasConnected || connectionFailure != null) {
             hasConnected = true;
+            connectionFailure = null;
         }
         if (response.hasCluster()) {
             shardMap.applyDescriptor(response.getCluster(), nowNanos);
