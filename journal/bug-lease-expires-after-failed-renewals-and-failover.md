@@ -12,3 +12,4 @@ only the affected transaction, so one damaged page stops no other lease. This on
 **Test.** `LeaseOrderTest.renewalsThatFailAtAnIndexReadKeepTheLease` with a change of leader, which fails without the fix.
 
 **Cost.** At most one small decision a second during such a fault. After a change of leader, a dead transaction can last one more lease. Earlier releases ignore the counter.
+[A later fix](bug-undecided-renewal-extended-all-leases.md) limits this to the renewed transaction.

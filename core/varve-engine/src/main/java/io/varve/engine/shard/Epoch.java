@@ -69,7 +69,6 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private final int stepBytes;
     private long savedClockMillis;
     private long savedStoppedMillis;
-    private long undecidedRenewalMillis;
 
     /** Set from the release or the end on, when no further decision or read may start (S3, S6). */
     private @Nullable LeadershipLostException stopCause;
@@ -92,7 +91,6 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.listener = listener;
         this.savedClockMillis = saved.time().timeMillis();
         this.savedStoppedMillis = saved.time().stoppedMillis();
-        this.undecidedRenewalMillis = saved.undecidedRenewalMillis();
         this.stepBytes = options.index().getStepBytes();
         this.writer = new LogWriter(start.stream(), log.shard(), id.number(), start.position(), eventLoop, this);
         // Its writes outlast the epoch, so that a successor need not rebuild the last pack after a handover.
@@ -231,18 +229,11 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         durability.recordCommit(writer.getAppendedPosition());
     }
 
-    /** Tells successors that a renewal which arrived at the shard time {@code arrivalMillis} has not been decided. */
-    void saveUndecidedRenewal(long arrivalMillis) {
-        if (isActive() && arrivalMillis > undecidedRenewalMillis) {
-            undecidedRenewalMillis = clock.getTimeMillis();
-            WriteBatch batch = new WriteBatch();
-            ShardCounter.UNDECIDED_RENEWAL_TIME.set(batch, undecidedRenewalMillis);
-            applyBatch(batch, undecidedRenewalMillis, StreamChannel.InlineBlocks.NONE);
+    /** Logs {@code batch} without an index read. */
+    void saveUndecidedRenewals(WriteBatch batch) {
+        if (isActive()) {
+            applyBatch(batch, clock.getTimeMillis(), StreamChannel.InlineBlocks.NONE);
         }
-    }
-
-    long getUndecidedRenewalMillis() {
-        return undecidedRenewalMillis;
     }
 
     /** Returns how far a successor would set the clock back. */

@@ -63,7 +63,7 @@ final class Leader {
         this.readCounter = new ReadCounter(epoch);
         this.uploadGenerations = new UploadGenerations(epoch, options.sweepInterval());
         this.commitStepper = new CommitStepper(eventLoop);
-        this.renewalAttempts = new RenewalAttempts(epoch.getUndecidedRenewalMillis());
+        this.renewalAttempts = new RenewalAttempts();
         this.maintenance = new Maintenance(epoch, root, context, uploadGenerations, renewalAttempts);
         this.memoryPool = context.memoryPool();
         this.inlineCommitBytes = options.inlineCommitBytes();
@@ -135,16 +135,18 @@ final class Leader {
     private void deferExpiries(LeaderWork work) {
         Request request = work.request;
         if (request.hasRenewTransaction()) {
-            long arrivalMillis = epoch.getClock().getTimeMillis();
-            Runnable removeAttempt = renewalAttempts.recordAttempt(request, arrivalMillis);
+            RenewalAttempts.Attempt attempt =
+                    renewalAttempts.recordAttempt(request, epoch.getClock().getTimeMillis());
             eventLoop.schedule(STALLED_RENEWAL_NANOS, () -> {
-                if (!work.isDecided) {
-                    epoch.saveUndecidedRenewal(arrivalMillis);
+                if (work.isDecided) {
+                    attempt.markDecided();
+                } else {
+                    renewalAttempts.saveAttempts(attempt, epoch::saveUndecidedRenewals);
                 }
             });
             work.reply.thenAccept(response -> {
                 if (!response.hasFailure() || response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
-                    removeAttempt.run();
+                    attempt.markDecided();
                 }
             });
         } else if (request.getInternal().getUploadsCount() > 0) {

@@ -4,11 +4,8 @@ import io.varve.engine.index.IndexView;
 import io.varve.engine.state.ShardCounter;
 
 /** The {@link ShardCounter} values from which a new epoch continues. */
-record SavedCounters(ShardClock.SavedTime time, long durablePosition, long undecidedRenewalMillis) {
+record SavedCounters(ShardClock.SavedTime time, long durablePosition) {
     static SavedCounters readCounters(IndexView view) {
-        return new SavedCounters(
-                ShardClock.SavedTime.read(view),
-                ShardCounter.DURABLE_POSITION.get(view),
-                ShardCounter.UNDECIDED_RENEWAL_TIME.get(view));
+        return new SavedCounters(ShardClock.SavedTime.read(view), ShardCounter.DURABLE_POSITION.get(view));
     }
 }

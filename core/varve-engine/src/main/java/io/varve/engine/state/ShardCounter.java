@@ -27,8 +27,6 @@ public enum ShardCounter {
     RELEASED_EPOCH(10),
     /** The checkpoint of the last pass that repacked all earlier segments. */
     REPACKED_POSITION(16),
-    /** The shard clock shortly after the last renewal that a leader could not decide. */
-    UNDECIDED_RENEWAL_TIME(23),
     /** The milliseconds for which the shard clock has stood still under a leader. */
     STOPPED_TIME(40);
 

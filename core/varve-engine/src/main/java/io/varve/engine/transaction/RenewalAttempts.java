@@ -1,10 +1,18 @@
 package io.varve.engine.transaction;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.engine.format.Counter;
+import io.varve.engine.index.Family;
+import io.varve.engine.index.IndexView;
+import io.varve.engine.index.WriteBatch;
+import io.varve.engine.state.StateFamily;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.TransactionHandle;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The renewals that reached this leader and were not decided, for example because an index read failed. Each defers the
@@ -12,34 +20,70 @@ import java.util.Map;
  */
 public final class RenewalAttempts {
     private static final int MAX_ENTRY_COUNT = 8192;
+    private static final byte COUNTER_CODE = 23;
+    private static final StateFamily<Counter> SAVED_TIMES = new StateFamily<>(Family.SHARD, Counter.parser());
 
     /** Shard times by the hash of a transaction and its owner, oldest first. A collision only defers an expiry. */
     private final Map<Long, Long> attemptMillis = new LinkedHashMap<>();
 
-    private final long inheritedMillis;
+    private final Set<Attempt> unsavedAttempts = new LinkedHashSet<>();
 
-    /** Every transaction counts as renewed at {@code inheritedMillis}, when an earlier leader could not decide a renewal. */
-    public RenewalAttempts(long inheritedMillis) {
-        this.inheritedMillis = inheritedMillis;
+    /** One renewal. It remains until {@link #markDecided} or {@link #saveAttempts}. */
+    public final class Attempt {
+        private final long ownerHash;
+        private final long timeMillis;
+
+        private Attempt(long ownerHash, long timeMillis) {
+            this.ownerHash = ownerHash;
+            this.timeMillis = timeMillis;
+        }
+
+        public void markDecided() {
+            attemptMillis.remove(ownerHash, timeMillis);
+            unsavedAttempts.remove(this);
+        }
     }
 
-    /** Records the arrival of {@code renewal}, and returns the action that forgets it once it is decided. */
-    public Runnable recordAttempt(Request renewal, long shardTimeMillis) {
+    /** Records the arrival of {@code renewal}. */
+    public Attempt recordAttempt(Request renewal, long shardTimeMillis) {
         TransactionHandle handle = renewal.getRenewTransaction().getTransaction();
-        Long hash = hashOwner(new TransactionKey(renewal.getDatabase(), handle.getId()), handle.getOwner());
+        long hash = hashOwner(new TransactionKey(renewal.getDatabase(), handle.getId()), handle.getOwner());
         attemptMillis.remove(hash);
         attemptMillis.put(hash, shardTimeMillis);
         if (attemptMillis.size() > MAX_ENTRY_COUNT) {
             attemptMillis.remove(attemptMillis.keySet().iterator().next());
         }
-        return () -> attemptMillis.remove(hash, shardTimeMillis);
+        Attempt attempt = new Attempt(hash, shardTimeMillis);
+        unsavedAttempts.add(attempt);
+        return attempt;
+    }
+
+    /** Unless {@code stalled} is saved or decided, gives {@code logWriter} the batch that tells successors of all unsaved attempts. */
+    public void saveAttempts(Attempt stalled, Consumer<WriteBatch> logWriter) {
+        if (unsavedAttempts.contains(stalled)) {
+            WriteBatch batch = new WriteBatch();
+            for (Attempt attempt : unsavedAttempts) {
+                SAVED_TIMES.put(
+                        batch,
+                        encodeKey(attempt.ownerHash),
+                        Counter.newBuilder().setValue(attempt.timeMillis).build());
+            }
+            unsavedAttempts.clear();
+            logWriter.accept(batch);
+        }
     }
 
     /** Returns the deadline that {@code transaction} would have if its owner's last renewal had been decided. */
-    long computeDeadlineMillis(TransactionState transaction) {
-        long timeMillis = attemptMillis.getOrDefault(
-                hashOwner(transaction.key, transaction.descriptor.getOwner()), inheritedMillis);
+    long computeDeadlineMillis(IndexView view, TransactionState transaction) {
+        long hash = hashOwner(transaction.key, transaction.descriptor.getOwner());
+        Counter savedTime = SAVED_TIMES.get(view, encodeKey(hash));
+        long timeMillis = attemptMillis.getOrDefault(hash, savedTime == null ? 0 : savedTime.getValue());
         return Math.max(transaction.entry.getDeadlineMs(), timeMillis + transaction.descriptor.getLeaseMs());
+    }
+
+    /** Two bytes of the hash bound the number of entries, so none is ever deleted. */
+    private static byte[] encodeKey(long ownerHash) {
+        return new byte[] {COUNTER_CODE, (byte) (ownerHash >> Byte.SIZE), (byte) ownerHash};
     }
 
     private static long hashOwner(TransactionKey key, String owner) {

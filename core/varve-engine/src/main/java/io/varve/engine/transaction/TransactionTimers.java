@@ -103,7 +103,7 @@ public final class TransactionTimers {
                 cleanUpWithinBudget(transaction);
                 return;
             }
-            long deadlineMillis = renewalAttempts.computeDeadlineMillis(transaction);
+            long deadlineMillis = renewalAttempts.computeDeadlineMillis(view, transaction);
             if (deadlineMillis <= cutoffMillis) {
                 transaction.closeAs(decision, TransactionDescriptor.State.EXPIRED);
             } else {

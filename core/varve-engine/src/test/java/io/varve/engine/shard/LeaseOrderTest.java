@@ -72,9 +72,30 @@ class LeaseOrderTest {
     @ValueSource(booleans = {false, true})
     void renewalsThatFailAtAnIndexReadKeepTheLease(boolean changesLeader) {
         beginTransaction();
+        stallRenewals(changesLeader, List.of(transaction));
+
+        fixture.environment.runFor(Duration.ofSeconds(4));
+        assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.OPEN);
+        fixture.environment.runFor(LEASE);
+        assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.EXPIRED);
+    }
+
+    @Test
+    void undecidedRenewalExtendsNoOtherLeaseAfterTakeover() {
+        beginTransaction();
+        TestTransaction abandoned = new TestTransaction(fixture, leader);
+        stallRenewals(/* changesLeader= */ true, List.of(transaction, abandoned));
+
+        fixture.environment.runFor(Duration.ofSeconds(4));
+        assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.OPEN);
+        assertThat(abandoned.readState(fixture.startNode())).isEqualTo(State.EXPIRED);
+    }
+
+    /** Keeps {@code openTransactions} open, and then blocks index reads for 30 s, in which only {@link #transaction} is renewed. */
+    private void stallRenewals(boolean changesLeader, List<TestTransaction> openTransactions) {
         Request.Builder renewal = transaction.newRenewal();
         for (int second = 0; second < 40; second++) {
-            leader.execute(transaction.newRenewal());
+            openTransactions.forEach(open -> leader.execute(open.newRenewal()));
             fixture.environment.runFor(Duration.ofSeconds(1));
         }
         // Only the index files hold the transaction, and only the log holds the shard clock.
@@ -101,11 +122,6 @@ class LeaseOrderTest {
             fixture.startLeader();
         }
         leader.connection.releaseRequests();
-
-        fixture.environment.runFor(Duration.ofSeconds(4));
-        assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.OPEN);
-        fixture.environment.runFor(LEASE);
-        assertThat(transaction.readState(fixture.startNode())).isEqualTo(State.EXPIRED);
     }
 
     @ParameterizedTest
