@@ -185,6 +185,22 @@ def test_timeout_is_ordinary_after_gather_has_returned(successful_commit: Commit
         asyncio.run(run_with_timeout(commit_and_sleep, timeout_form))
 
 
+@pytest.mark.parametrize("timeout_form", ["timeout", "wait_for"])
+@pytest.mark.parametrize("has_task", [False, True])
+def test_timeout_reports_mutation_that_finished_before_gather(
+    successful_commit: Commit, timeout_form: str, has_task: bool
+) -> None:
+    async def gather_finished_future() -> None:
+        future = asyncio.ensure_future(commit_with_cleanup(successful_commit) if has_task else successful_commit())
+        while not future.done():  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        asyncio.get_running_loop().call_soon(advance_loop_time)
+        await asyncio.gather(future, asyncio.sleep(600))
+
+    with pytest.raises(varve.UncertainOutcomeError):
+        asyncio.run(run_with_timeout(gather_finished_future, timeout_form))
+
+
 def test_timeout_is_ordinary_after_cleanup_cancels_an_awaited_task(successful_commit: Commit) -> None:
     async def commit_and_sleep() -> None:
         task = asyncio.create_task(commit_with_cleanup(successful_commit))

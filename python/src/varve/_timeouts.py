@@ -78,7 +78,11 @@ class _ResultGuard:
         self._cancel = future.cancel
 
     def __call__(self, msg: object = None) -> bool:
-        for waiter in self.waiters if self.source.done() else ():
+        # A gather that began after the mutation had ended is not among the recorded waiters.
+        caller = sys._getframe(1)
+        is_gather = caller.f_code.co_qualname == "_GatheringFuture.cancel"
+        waiters = [*self.waiters, caller.f_locals["self"]] if is_gather else self.waiters
+        for waiter in waiters if self.source.done() else ():
             # A task that has resumed has received the outcome.
             if getattr(waiter, "_fut_waiter", self._future) is self._future:
                 guard_timeouts(waiter, self.find_error, is_indirect=True)
@@ -121,7 +125,7 @@ def guard_result(future: object, find_error: ErrorFinder) -> None:
                 waiters = [task for task in asyncio.all_tasks() if getattr(task, "_fut_waiter", None) is awaited]
             elif awaited is not future and isinstance(awaited, asyncio.Task):
                 guard_timeouts(awaited, find_error, is_indirect=True)
-        if waiters:
+        if waiters or isinstance(awaited, asyncio.Task):
             if not isinstance(awaited.cancel, _ResultGuard):
                 awaited.cancel = _ResultGuard(awaited)
             awaited.cancel.find_error, awaited.cancel.waiters = find_error, waiters
