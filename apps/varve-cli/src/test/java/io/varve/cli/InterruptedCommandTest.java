@@ -52,6 +52,30 @@ class InterruptedCommandTest extends TableCommandTestBase {
                 .isEqualTo("cancelled");
     }
 
+    @Test
+    void importFromStdinReportsSignal() throws Exception {
+        Process process = startCommand("import " + database + " events - --format=csv --idempotency-key=job");
+        process.getOutputStream().write(("id,name\n" + "1,a\n".repeat(400_000)).getBytes(UTF_8));
+        process.getOutputStream().flush();
+        process.toHandle().destroy();
+        // The shutdown hook deletes the temporary copy while the command still waits for the end of stdin.
+        boolean unused = process.waitFor(1, TimeUnit.SECONDS);
+        process.getOutputStream().close();
+
+        awaitOutput(process, "interrupted by a signal");
+        assertThat(process.waitFor()).isEqualTo(1);
+    }
+
+    @Test
+    void pipeNeedsNoProgramOnPath() throws Exception {
+        Process process = startProcess(
+                "sh", "-c", "PATH=/nonexistent; " + formatCommand("commit " + database + " --table=raw --add=-"));
+        process.getOutputStream().write(1);
+        process.getOutputStream().close();
+
+        assertThat(process.waitFor()).isZero();
+    }
+
     /** The signal reaches the rest of the process group, and the JVM is too slow to handle its own. */
     @ParameterizedTest
     @ValueSource(strings = {"commit %s --table=raw --add=-", "import %s events - --format=csv"})

@@ -20,7 +20,8 @@ public final class SignalProbe implements AutoCloseable {
     /** Create it before the first read of {@code fileNames}. It does nothing if all are regular files. */
     public SignalProbe(List<String> fileNames) throws IOException {
         boolean hasPipe = fileNames.stream().anyMatch(name -> name.equals("-") || !new File(name).isFile());
-        child = hasPipe ? new ProcessBuilder("cat").start() : null;
+        // The launcher needs this shell too. Its read ends when checkNoSignal closes the input.
+        child = hasPipe ? new ProcessBuilder("/bin/sh", "-c", "read -r line; exit 0").start() : null;
     }
 
     /** Call it after the end of all files. Throws {@link CancellationException} if a signal preceded that. */

@@ -9,6 +9,7 @@ import io.varve.client.Job;
 import io.varve.sql.ImportResult;
 import io.varve.sql.VarveSql;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,10 @@ public final class ImportCommand extends TableMutationCommand {
                         signals.checkNoSignal();
                         progress.setProgress(byteCount, totalBytes);
                     });
+        } catch (InterruptedIOException e) {
+            // After a signal, this throws the exception that names it.
+            getInvocation().enableInterrupts();
+            throw e;
         }
         Fields result = describeCommit(imported.commit()).add("row_count", imported.rowCount());
         if (!upsertKey.isEmpty() || replaceCondition != null) {

@@ -22,6 +22,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
@@ -96,6 +97,10 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
                     source,
                     format.isBinary() ? Optional.of(state) : Optional.empty());
         } catch (IOException | RuntimeException e) {
+            // A read of a pipe ignores interrupts, so it can outlast the shutdown hook that deletes the copy.
+            if (!isRegularFile(name) && Thread.interrupted()) {
+                throw new InterruptedIOException("The import of '" + name + "' was interrupted");
+            }
             throw describeFailure(name, e);
         }
     }
