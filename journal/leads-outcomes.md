@@ -7,3 +7,4 @@
 | A fence of a leader of 0.3.0 has no time | Read the check | True, and nothing recorded that time. Such a fence stops runs by position, as in 0.3.0. The changelog says that the wider resolve needs upgraded nodes |
 | A tag that is deleted during an expiry's prompt lets it remove more than it counted | Read `Expiry` and `Tags` | The horizon is still the prompt's. The same version expires if the deletion comes just after the expiry, so the deletion removes it |
 | A former owner's commit is a plain error after its successor has committed | Not run | That call had no effect, as its finder says |
+| `commit --add FILE` and the import of a `.gz` file do not notice a change | Read `FileBlocks` and `InputFile` | Both were fixed since: [commits](bug-commit-mixed-changed-file.md), [imports](bug-decoded-file-changed-unnoticed.md) |
