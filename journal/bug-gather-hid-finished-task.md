@@ -4,7 +4,8 @@
 
 **Cause.** [The guard](bug-asyncio-timeout-hides-commit.md) recorded only the futures that waited when the mutation ended.
 
-**Fix.** A task gets the guard even if nothing waits for it yet. The guard also covers a `gather` that cancels the task.
+**Fix.** A task gets the guard even if nothing waits for it yet. The guard also covers a `gather` that cancels the task. The first version missed the future of `commit_async` on Python 3.13, whose `gather`
+adds no callback to a future that is done.
 
 **Test.** `test_timeout_reports_mutation_that_finished_before_gather`. Six of its eight cases fail without the fix on Python 3.11.
 

@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from typing import Any, Generic, TypeVar
 
 from varve._job import Job
-from varve._timeouts import ErrorFinder, guard_result, guard_timeouts, repeat_cancellation
+from varve._timeouts import ErrorFinder, guard_result, guard_timeouts, list_cancelling_gathers, repeat_cancellation
 from varve.errors import RejectedError, UncertainOutcomeError
 
 _T = TypeVar("_T")
@@ -109,6 +109,8 @@ class MutationCall(Call[_T]):
         # A call that is done may not have reached its caller yet.
         if self._caller_loop is not None:
             guard_timeouts(self, self._find_uncertain_error)
+            for gather in list_cancelling_gathers() if self.done() else ():
+                guard_timeouts(gather, self._find_uncertain_error, is_indirect=True)
         super().cancel()
         # After a false, asyncio would raise a CancelledError in place of the outcome.
         return is_awaited

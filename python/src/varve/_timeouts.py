@@ -78,11 +78,7 @@ class _ResultGuard:
         self._cancel = future.cancel
 
     def __call__(self, msg: object = None) -> bool:
-        # A gather that began after the mutation had ended is not among the recorded waiters.
-        caller = sys._getframe(1)
-        is_gather = caller.f_code.co_qualname == "_GatheringFuture.cancel"
-        waiters = [*self.waiters, caller.f_locals["self"]] if is_gather else self.waiters
-        for waiter in waiters if self.source.done() else ():
+        for waiter in self.waiters + list_cancelling_gathers() if self.source.done() else ():
             # A task that has resumed has received the outcome.
             if getattr(waiter, "_fut_waiter", self._future) is self._future:
                 guard_timeouts(waiter, self.find_error, is_indirect=True)
@@ -132,6 +128,12 @@ def guard_result(future: object, find_error: ErrorFinder) -> None:
             # Only a task can pass the outcome of its child to the caller's code.
             awaited.cancel.source = awaited if isinstance(awaited, asyncio.Task) else child
             pending += [(awaited, waiter) for waiter in waiters]
+
+
+def list_cancelling_gathers() -> list[Any]:
+    """Call it in a `cancel` method. Returns the `gather` that called it, which has no callback on a finished future."""
+    caller = sys._getframe(1).f_back
+    return [caller.f_locals["self"]] if caller and caller.f_code.co_qualname == "_GatheringFuture.cancel" else []
 
 
 def repeat_cancellation(task: asyncio.Task[Any], initial_cancel_count: int) -> None:
