@@ -82,8 +82,10 @@ public final class Node implements RequestHandler, MonitoredNode {
                 StoreLocation.resolveUri(storeUri),
                 fingerprint,
                 id,
+                KnownNodes.parseHost(runtime.address()),
                 options.engineOptions().logStores(),
-                writerId -> options.adoptsZonalLog() || knownNodes.hasVerified(writerId));
+                writerId -> options.adoptsZonalLog() || knownNodes.hasVerified(writerId),
+                knownNodes::hasVerifiedHost);
         String storeId = location.computeStoreId(location.uri());
         peerVerifier = new PeerVerifier(id, knownNodes);
 
@@ -237,8 +239,10 @@ public final class Node implements RequestHandler, MonitoredNode {
     public CompletableFuture<Void> shutDown() {
         coordinator
                 .leaveCluster()
-                .thenCompose(ignored -> CompletableFuture.allOf(
-                        streams.shutDown(), store.getZoneOwnership().recordCleanStop(store)))
+                .thenCompose(ignored -> streams.shutDown())
+                .thenCompose(ignored -> streams.needsZones()
+                        ? CompletableFuture.allOf()
+                        : store.getZoneOwnership().recordCleanStop(store))
                 .thenRunAsync(() -> stopWhenIdle(loop.getUptimeMillis() + IDLE_TIMEOUT_MILLIS), loop);
         return stopped;
     }

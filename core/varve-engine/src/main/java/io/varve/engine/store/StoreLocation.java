@@ -16,13 +16,22 @@ import java.util.regex.Pattern;
  *
  * @param uri empty if the store was not opened by URI
  * @param fingerprint tells the store from a copy with the same URI. Empty if the adapter has none
+ * @param host the host in the advertised address of the node
  * @param logStores the zones that the process was configured with
  * @param isOwnWriter whether the node with this id is known to have used this store. The id is empty for a stream of release 0.3.0
+ * @param isPeerHost whether a node on this host is known to have used this store
  */
 public record StoreLocation(
-        String uri, String fingerprint, String nodeId, List<String> logStores, Predicate<String> isOwnWriter) {
+        String uri,
+        String fingerprint,
+        String nodeId,
+        String host,
+        List<String> logStores,
+        Predicate<String> isOwnWriter,
+        Predicate<String> isPeerHost) {
     /** For a process without a node, which has no other store. */
-    public static final StoreLocation UNKNOWN = new StoreLocation("", "", "", List.of(), writerId -> true);
+    public static final StoreLocation UNKNOWN =
+            new StoreLocation("", "", "", "", List.of(), writerId -> true, writerHost -> false);
 
     private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 

@@ -62,6 +62,7 @@ public final class ZoneOwnership {
         return ZonesFooter.newBuilder()
                 .setOwnerUri(location.uri())
                 .setOwnerFingerprint(location.fingerprint())
+                .setWriterHost(location.host())
                 .setWriterNodeId(location.nodeId());
     }
 
@@ -80,7 +81,10 @@ public final class ZoneOwnership {
                 : checkOwner(store, zones.getOwnerUri()).thenApplyAsync(state -> state, store.getEventLoop());
         // One URI can lead to a copy in another environment, and a disk image has the same fingerprint too.
         boolean hasSameFingerprint = zones.getOwnerFingerprint().equals(location.fingerprint());
-        CompletableFuture<Boolean> deletionCheck = hasSameFingerprint && !isConfigured
+        boolean isRestart = isConfigured
+                && (zones.getWriterHost().equals(location.host())
+                        || location.isPeerHost().test(zones.getWriterHost()));
+        CompletableFuture<Boolean> deletionCheck = hasSameFingerprint && !isRestart
                 ? hasStoppedCleanly(store, zones.getWriterNodeId())
                 : CompletableFuture.completedFuture(hasSameFingerprint);
         return ownerState.thenCombine(deletionCheck, (state, mayDelete) -> switch (state) {

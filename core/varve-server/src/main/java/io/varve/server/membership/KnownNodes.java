@@ -58,6 +58,18 @@ public final class KnownNodes {
         return id.isEmpty() ? storeIds.contains("") : findVerifiedNode(id).isPresent();
     }
 
+    /** Returns whether a verified node has advertised an address on {@code host}. */
+    public boolean hasVerifiedHost(String host) {
+        return members.keySet().stream()
+                .flatMap(id -> findVerifiedNode(id).stream())
+                .anyMatch(node -> parseHost(node.getAddress()).equals(host));
+    }
+
+    /** Returns {@code address} without its port. */
+    public static String parseHost(String address) {
+        return address.replaceFirst(":\\d+$", "");
+    }
+
     /** Returns whether a member is of release 0.3.0, whose requests name neither their sender nor their receiver. */
     public boolean hasLegacyMember() {
         return !legacyMemberIds.isEmpty();

@@ -68,9 +68,49 @@ class AmbiguousZoneOwnerTest {
     }
 
     @Test
+    void erasureCompletesAfterRestartOnSameHost() {
+        verifyErasure("production");
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "A disk image with the same URI and zones looks like a restart",
+            value = "On a new host, the owner URI may lead to a disk image",
             withExceptions = AssertionError.class)
+    void erasureCompletesAfterRestartOnNewHost() {
+        verifyErasure("b", "production");
+    }
+
+    @Test
+    void erasureCompletesAfterRestartOnNewHostWithAdoption() {
+        fixture.adoptsZonalLog = true;
+
+        verifyErasure("b", "production");
+    }
+
+    @Test
+    void erasureCompletesOnceWriterHostHasRejoined() {
+        fixture.startNode("b", "production", ZONES);
+        fixture.runSeconds(30);
+
+        verifyErasure("production");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A disk image with the same URI, zones and host looks like a restart",
+            withExceptions = AssertionError.class)
+    void nodeOnDiskImageWithEqualHostDeletesNothing() {
+        fixture.copyStore("production", "staging");
+        fixture.fingerprintUri = uri -> "production";
+        fixture.reportedUri = uri -> "production";
+
+        fixture.startNode("a", "staging", ZONES);
+        fixture.runSeconds(60);
+
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(segmentKeys);
+    }
+
+    @Test
     void nodeOnDiskImageWithEqualUriAndLogStoresDeletesNothing() {
         fixture.fingerprintUri = uri -> "production";
         nodeOnCopyWithEqualUriAndLogStoresDeletesNothing();
@@ -92,8 +132,12 @@ class AmbiguousZoneOwnerTest {
     }
 
     private void verifyErasure(String uri) {
-        fixture.startNode("a", uri, ZONES);
-        VarveClient client = fixture.newClientBuilder("a:7400").build();
+        verifyErasure("a", uri);
+    }
+
+    private void verifyErasure(String host, String uri) {
+        fixture.startNode(host, uri, ZONES);
+        VarveClient client = fixture.newClientBuilder(host + ":7400").build();
         fixture.runSeconds(15);
         fixture.environment.await(client.dropDatabaseAsync("tenant0"));
         fixture.runSeconds(120);

@@ -24,6 +24,24 @@ class StoreUriTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "An old disk equals the store of a cluster that has not run since",
+            withExceptions = AssertionError.class)
+    void nodeThatStartsOnOldDiskReusesNoVersion() {
+        fixture.copyStore("production", "old-disk");
+        fixture.commitToAll(client);
+        fixture.stopNode(node);
+        fixture.reportedUri = uri -> "production";
+        fixture.fingerprintUri = uri -> "production";
+
+        fixture.startNode("a", "old-disk");
+        VarveClient newClient = fixture.newClientBuilder("a:7400").build();
+
+        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(newClient, "tenant0")))
+                .isNotNull();
+    }
+
+    @Test
     void clientRefusesDiskImageWithAnotherUri() {
         fixture.stopNode(node);
         fixture.copyStore("production", "staging");

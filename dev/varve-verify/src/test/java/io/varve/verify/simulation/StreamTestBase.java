@@ -145,7 +145,9 @@ abstract class StreamTestBase implements Scenario {
                     connection,
                     format,
                     process.getEnvironment(),
-                    ZoneOpener.forStore(new Zones(), new StoreLocation("", "", "", logStores, writerId -> true)));
+                    ZoneOpener.forStore(
+                            new Zones(),
+                            new StoreLocation("", "", "", "", logStores, writerId -> true, writerHost -> false)));
             ShardContext context = new ShardContext(
                     store,
                     new IndexCache(1 << 20, process.getEnvironment()),

@@ -81,6 +81,20 @@ class ZoneOwnershipTest implements Scenario {
     }
 
     @Test
+    void originalKeepsCommitsAfterNodeRanOnDiskImage() {
+        fixture.copyStore("production", "image");
+        fixture.reportedUri = uri -> "production";
+        fixture.fingerprintUri = uri -> "production";
+
+        fixture.startNode("b", "image", ZONES);
+        fixture.runSeconds(60);
+
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(zoneKeys);
+        fixture.startNode("a", "production", ZONES);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+    }
+
+    @Test
     void nodeWithoutZonesDeletesStreamOfStoppedNode() {
         RunningNode node = fixture.startNode("b", "second", "zone-d", "zone-e", "zone-f");
         fixture.commitToAll(fixture.createDatabases("b:7400"));
@@ -105,14 +119,14 @@ class ZoneOwnershipTest implements Scenario {
                 .delete(List.of(ClusterIdentity.KEY))
                 .join();
 
-        verifyOwnership("moved", ZONES);
+        verifyOwnership("b", "moved", ZONES);
     }
 
     @Test
     void aliasOfStoreTakesOverItsZones() {
         fixture.addAlias("production", "proxy");
 
-        verifyOwnership("proxy", ZONES);
+        verifyOwnership("a", "proxy", ZONES);
     }
 
     @Test
@@ -134,15 +148,15 @@ class ZoneOwnershipTest implements Scenario {
         fixture.stopNode(node);
 
         fixture.adoptsZonalLog = true;
-        verifyOwnership("production", ZONES);
+        verifyOwnership("b", "production", ZONES);
     }
 
-    private void verifyOwnership(String uri, String... logStores) {
-        fixture.startNode("b", uri, logStores);
-        fixture.commitToAll(fixture.newClientBuilder("b:7400").build());
+    private void verifyOwnership(String host, String uri, String... logStores) {
+        fixture.startNode(host, uri, logStores);
+        fixture.commitToAll(fixture.newClientBuilder(host + ":7400").build());
         fixture.runSeconds(60);
 
-        assertThat(fixture.readVersions("b:7400")).containsOnly(2L);
+        assertThat(fixture.readVersions(host + ":7400")).containsOnly(2L);
         assertThat(fixture.listKeys(ZONES[0]))
                 .doesNotContainAnyElementsOf(zoneKeys.stream()
                         .filter(key -> StreamLayout.parseSlotKey(key).isPresent())
