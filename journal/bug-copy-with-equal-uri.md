@@ -21,6 +21,9 @@ Each node stores its URI under its store id. Asked for an unknown id, `StoreAlia
 | A new address, while the old one is silent | Such an image under another URI, which cannot reach the original | Refused. Trust could lose commits |
 | An upgrade from 0.3.0 with all nodes stopped | Its rehearsal on an image, since 0.3.0 recorded no owner | The old segments stay until `--adopt-zonal-log` |
 
+The writer's host has since [narrowed the first row](bug-disk-image-deletes-zonal-log.md) for the zonal log. It cannot help a client, which reaches the same endpoint in both situations.
+Nor can any value that a client remembers, such as a node id or a log position: an image of the stopped store contains them all.
+
 Two ways to make the deletion of the first row safe were rejected by argument. Moving the segments aside defeats an erasure. A delay protects only an original that runs meanwhile, and delays erasures after each crash.
 For the third row, comparing modification times with the zones' would pass for every image, and so trade kept data for lost data.
 

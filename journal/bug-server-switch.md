@@ -23,6 +23,8 @@ At first that listing also confirmed the waiting writes. The review showed that 
 Failing them after 500 ms was tried too. Its one run with slow keys stalled commits for 16 s, which was not diagnosed. A marker whose key and listing are both slow would do that in either version.
 
 **What no check can close.** A disk that has the node's latest marker lacks at most about a second of writes, and passes. A node that starts on an old disk has only that disk as its input, which was a valid store once.
+Had the cluster crashed when the disk was copied, the node would have to accept the same bytes. `StoreUriTest.nodeThatStartsOnOldDiskReusesNoVersion` is its expected failure.
+A client that outlives the nodes could notice that its log positions are ahead of the leader's. That needs a change of the protocol, and was not tried.
 A gateway that alternates between two servers can send a write to one and its check to the other. In each case the store has broken its contract of durable writes.
 
 **Tests.** `SwitchedServerTest`: its three cases of an empty server failed without the fix, and that of an old disk waits for a marker, so it only timed out. It replaces the expected failure in `VerifiedServerTest`.
