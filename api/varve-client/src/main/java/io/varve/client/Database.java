@@ -167,7 +167,7 @@ public final class Database {
                 .awaitResult();
     }
 
-    /** Returns the newest version committed at or before {@code time}, or throws {@link NotFoundException}. */
+    /** Returns the newest version committed at or before {@code time}, or throws {@link NotFoundException} or {@link VersionExpiredException}. */
     public Snapshot getSnapshot(Instant time) {
         return startGetSnapshot(GetSnapshot.newBuilder().setAsOfTimeMs(time.toEpochMilli()))
                 .awaitResult();

@@ -45,7 +45,7 @@ public final class Erasure {
         };
     }
 
-    /** Asks the cluster whether the store is free of the blocks, metadata and messages of those versions. See also {@link #getRetainedVersions}. */
+    /** Asks the cluster whether the store is free of the blocks, metadata and messages of those versions. That excludes backups, writes that the store applies late, and the other copies that docs/history.md lists. See also {@link #getRetainedVersions}. */
     public boolean isComplete() {
         return startCheck().awaitResult();
     }

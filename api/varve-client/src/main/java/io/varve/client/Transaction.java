@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * Stages up to 100,000 blocks in bounded memory, and commits them as one version. Readers see none before that. The
+ * Stages up to 100,000 blocks with 64 MiB of descriptors in bounded memory, and commits them as one version. Readers see none before that. The
  * client renews the lease until the transaction is committed, closed or detached.
  *
  * <p>Blocks are compressed and sent in the background, so a failure surfaces in a later call. The transaction then
