@@ -10,3 +10,7 @@
 | A lost or damaged list of zones hides a stream | Read the code | [Already fixed](bug-lost-zone-list-hid-segments.md) |
 | Deleting `.staging` stops a node's writes | `AbsentVolumeTest.writesAfterTheStagingDirectoryWasDeleted` | Already fixed |
 | MinIO with erasure coding ignores conditions without a read quorum | Started MinIO on four directories | Not tested: it refused them as drives. The start-up probe runs on a healthy store, so it would not detect this |
+| A failed rotation of a marker is not repeated | Read `ServerMarker` | Already fixed: it rotates each second, whatever the last result |
+| The markers of killed nodes, and the records of clean stops, are never deleted | Read the code | True, and kept. Each is one byte without user data. A paused node looks killed, and would refuse its store for good without its marker |
+| A hang of the key `cluster` withholds all replies after a silence | Read `VerifiedServer` | Each further request starts another check, so only a key that fails every read does that. The server's identity is then unknown |
+| overlayfs and FUSE can change inode numbers | Not tested: no test mounts a volume | By the code, the store would then fail with an error until a restart |

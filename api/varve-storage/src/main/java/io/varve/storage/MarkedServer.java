@@ -53,7 +53,9 @@ final class MarkedServer extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<DeleteResult> delete(List<String> keys) {
-        return sendVerified(server -> server.delete(keys), result -> true);
+        // The first check protects the objects of another server.
+        return sendVerified(
+                server -> marker.checkMarker(server).thenCompose(ignored -> server.delete(keys)), result -> true);
     }
 
     private CompletableFuture<WriteResult> sendWrite(

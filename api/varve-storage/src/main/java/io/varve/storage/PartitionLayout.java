@@ -5,8 +5,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -43,6 +45,9 @@ final class PartitionLayout {
 
     /** The first server's marker when this process last found the marking complete. */
     private volatile @Nullable Marker verifiedMarker;
+
+    /** The servers on which this process has found any marker. */
+    private final Set<Integer> markedIndexes = ConcurrentHashMap.newKeySet();
 
     PartitionLayout(List<ObjectStore> partitions) {
         this.partitions = partitions;
@@ -103,14 +108,28 @@ final class PartitionLayout {
     /** Checks that a server is still the one that was verified. */
     CompletableFuture<Void> checkServer(int index) {
         Marker first = verifiedMarker;
-        return first == null
-                ? CompletableFuture.allOf()
-                : readMarker(index).thenAccept(marker -> {
-                    if (!isMarkerOf(first.getStoreId(), index, marker)
-                            || marker.getGeneration() < first.getGeneration()) {
-                        throw new VerifiedServer.ReplacedServerException(MARKER_KEY);
-                    }
-                });
+        boolean wasMarked = markedIndexes.contains(index);
+        return readMarker(index).thenAccept(marker -> {
+            boolean isReplaced = first == null
+                    ? wasMarked && marker.token == null
+                    : !isMarkerOf(first.getStoreId(), index, marker) || marker.getGeneration() < first.getGeneration();
+            if (isReplaced) {
+                throw new VerifiedServer.ReplacedServerException(MARKER_KEY);
+            }
+        });
+    }
+
+    /** Outdates every earlier copy of a server, unless one has already replaced its original. */
+    CompletableFuture<?> raiseGeneration() {
+        return mapPartitions(this::checkServer).thenCompose(ignored -> markPartitions());
+    }
+
+    /** Forgets the verified servers if a new process would accept the present ones. */
+    CompletableFuture<Void> verifyReplacement() {
+        return readVerifiedMarker().thenAccept(first -> {
+            markedIndexes.clear();
+            verifiedMarker = first.isComplete() ? first : null;
+        });
     }
 
     private CompletableFuture<Marker> readVerifiedMarker() {
@@ -280,6 +299,10 @@ final class PartitionLayout {
         return partitions
                 .get(index)
                 .get(MARKER_KEY, ByteRange.all())
+                .thenApply(stored -> {
+                    stored.ifPresent(object -> markedIndexes.add(index));
+                    return stored;
+                })
                 .thenApply(stored -> stored.map(object -> new Marker(
                                 StandardCharsets.UTF_8
                                         .decode(object.bytes().duplicate())

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes keys over several stores. The number and order of the partitions are fixed for the life of the data. */
-public final class PartitionedObjectStore implements InspectableStore, FingerprintedStore {
+public final class PartitionedObjectStore implements InspectableStore, FingerprintedStore, ReplaceableStore {
     /** Temporary keys, whose absence proves nothing. They need no verified layout, so a check of a store leaves no marker. */
     private static final String PROBE_PREFIX = "probe/";
 
@@ -30,6 +30,8 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
 
     private static final long MARKER_DELETION_TIMEOUT_MILLIS = 500;
 
+    private static final long FINAL_MARKING_TIMEOUT_MILLIS = 2000;
+
     private final List<ObjectStore> servers;
     private final List<ObjectStore> partitions;
     private final AtomicReference<@Nullable String> clusterToken = new AtomicReference<>();
@@ -37,6 +39,8 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     private final Precondition marking;
     private final List<ServerMarker> serverMarkers;
     private final Precondition nodeMarking;
+    private final Supplier<CompletableFuture<?>> finalMarking;
+    private volatile boolean allowsReplacement;
 
     /** Takes ownership of {@code partitions}: closing this store closes them. */
     public PartitionedObjectStore(List<? extends ObjectStore> partitions) {
@@ -49,12 +53,14 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
             ObjectStore server = partitions.get(0);
             verification = new Precondition(() -> checkNotPartition(server));
             marking = verification;
+            finalMarking = CompletableFuture::allOf;
             check = index -> checkClusterObject(server, clusterToken.get());
         } else {
             PartitionLayout layout = new PartitionLayout(servers);
             verification = new Precondition(layout::verifyPartitions);
             marking = new Precondition(layout::markPartitions);
-            check = layout::checkServer;
+            finalMarking = layout::raiseGeneration;
+            check = index -> checkPartition(layout, index);
         }
         serverMarkers = IntStream.range(0, servers.size())
                 .mapToObj(index ->
@@ -73,6 +79,22 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
                 new MarkedServer(server, marker),
                 () -> CompletableFuture.allOf(check.get(), marker.checkMarker(server)),
                 System::nanoTime);
+    }
+
+    /** A zone is replaced only as a whole, because the marker of a stream (S8) is on just one of its servers. */
+    private CompletableFuture<Void> checkPartition(PartitionLayout layout, int index) {
+        return layout.checkServer(index)
+                .exceptionallyCompose(failure ->
+                        allowsReplacement && failure.getCause() instanceof VerifiedServer.ReplacedServerException
+                                ? layout.verifyReplacement()
+                                        .exceptionallyCompose(ignored -> CompletableFuture.failedFuture(failure))
+                                        .thenRun(marking::clearResult)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    @Override
+    public void allowReplacement() {
+        allowsReplacement = true;
     }
 
     private CompletableFuture<Void> applyToMarkers(Function<ServerMarker, CompletableFuture<Void>> operation) {
@@ -258,10 +280,18 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
                 .orTimeout(MARKER_DELETION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> null)
                 .join();
+        if (marking.isSatisfied()) {
+            // A copy of a server from before this point may lack writes of this process.
+            finalMarking
+                    .get()
+                    .orTimeout(FINAL_MARKING_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .exceptionally(failure -> null)
+                    .join();
+        }
         partitions.forEach(ObjectStore::close);
     }
 
-    /** A step that concurrent requests share. It runs again after a failure, and never after a success. */
+    /** A step that concurrent requests share. It runs again after a failure, or once its result is cleared. */
     private static final class Precondition {
         private final Supplier<CompletableFuture<?>> step;
         private volatile @Nullable CompletableFuture<?> result;
@@ -279,10 +309,17 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
             return current;
         }
 
-        <T> CompletableFuture<T> runRequest(String keyOrPrefix, Supplier<CompletableFuture<T>> request) {
+        synchronized void clearResult() {
+            result = null;
+        }
+
+        boolean isSatisfied() {
             CompletableFuture<?> current = result;
-            boolean isSatisfied = current != null && current.isDone() && !current.isCompletedExceptionally();
-            return isSatisfied || keyOrPrefix.startsWith(PROBE_PREFIX)
+            return current != null && current.isDone() && !current.isCompletedExceptionally();
+        }
+
+        <T> CompletableFuture<T> runRequest(String keyOrPrefix, Supplier<CompletableFuture<T>> request) {
+            return isSatisfied() || keyOrPrefix.startsWith(PROBE_PREFIX)
                     ? request.get()
                     : start().thenCompose(ignored -> request.get());
         }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionLayoutTest {
     private final List<ObjectStore> servers = createServers(3);
@@ -217,6 +218,80 @@ class PartitionLayoutTest {
 
         assertEveryOperationFails(copies.get(0), servers.get(1), copies.get(2));
         assertThat(new PartitionedObjectStore(servers).markPartitions()).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void refusesAServerThatWasCopiedBeforeTheLastWriterStopped(int index) {
+        List<ObjectStore> movedServers = new ArrayList<>(servers);
+        try (ObjectStore store = new PartitionedObjectStore(servers)) {
+            createObjects(store, "nodes/");
+            movedServers.set(index, copyServer(servers.get(index)));
+            createObjects(store, "log/");
+        }
+
+        assertEveryOperationFails(movedServers.toArray(ObjectStore[]::new));
+        assertThat(new PartitionedObjectStore(servers).markPartitions()).isCompleted();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An unused copy looks like a moved server", withExceptions = AssertionError.class)
+    void refusesAServerThatWasCopiedBesideARunningWriter() {
+        ObjectStore store = new PartitionedObjectStore(servers);
+        createObjects(store, "shards/");
+        ObjectStore copy = copyServer(servers.get(2));
+        createObjects(store, "log/");
+
+        assertEveryOperationFails(servers.get(0), servers.get(1), copy);
+    }
+
+    @Test
+    void deletingAllMarkersReadmitsTheOriginalList() {
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        List<ObjectStore> mixedServers = List.of(servers.get(0), servers.get(1), copyServer(servers.get(2)));
+        new PartitionedObjectStore(mixedServers).markPartitions().join();
+        assertEveryOperationFails(servers.toArray(ObjectStore[]::new));
+
+        servers.forEach(server -> server.delete(List.of("partitioned")).join());
+
+        assertThat(new PartitionedObjectStore(servers).markPartitions()).isCompleted();
+        assertEveryOperationFails(mixedServers.toArray(ObjectStore[]::new));
+    }
+
+    @Test
+    void readerOfEmptyMarkersRefusesAServerThatRestartedEmpty() throws InterruptedException {
+        createObjects(new PartitionedObjectStore(servers), "log/");
+        downgradeMarkers("0.3.0");
+        ObjectStore reader = new PartitionedObjectStore(servers);
+        assertThat(reader.get("log/0", ByteRange.all()).join()).isPresent();
+
+        restartEmptyServer(PartitionedObjectStore.getPartitionIndex("log/0", servers.size()));
+
+        assertThatThrownBy(reader.get("log/0", ByteRange.all())::join).hasCauseInstanceOf(StorageException.class);
+    }
+
+    @Test
+    void zoneIsUsedAgainOnceAllItsServersAreEmpty() throws InterruptedException {
+        PartitionedObjectStore zone = new PartitionedObjectStore(servers);
+        zone.allowReplacement();
+        createObjects(zone, "log/");
+
+        restartEmptyServer(1);
+        assertThatThrownBy(() -> Listings.listKeys(zone)).hasCauseInstanceOf(StorageException.class);
+        restartEmptyServer(0);
+        restartEmptyServer(2);
+
+        assertThat(Listings.listKeys(zone)).isEmpty();
+        createObjects(zone, "log/");
+        assertEveryOperationFails(servers.get(0), servers.get(1), new MemoryObjectStore());
+        restartEmptyServer(1);
+        assertThatThrownBy(() -> Listings.listKeys(zone)).hasCauseInstanceOf(StorageException.class);
+    }
+
+    /** The pause exceeds the silence after which a server is checked. */
+    private void restartEmptyServer(int index) throws InterruptedException {
+        servers.get(index).delete(Listings.listKeys(servers.get(index))).join();
+        Thread.sleep(300);
     }
 
     private static ObjectStore copyServer(ObjectStore original) {

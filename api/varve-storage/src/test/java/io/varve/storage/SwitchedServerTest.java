@@ -58,6 +58,16 @@ class SwitchedServerTest {
     }
 
     @Test
+    void otherServerLosesNoObject() {
+        MemoryObjectStore otherServer = new MemoryObjectStore();
+        otherServer.putIfAbsent("log/0", ByteBuffer.allocate(1)).join();
+        gateway.leasedConnection = otherServer;
+
+        assertThatThrownBy(store.delete(List.of("log/0"))::join).hasCauseInstanceOf(StorageException.class);
+        assertThat(Listings.listKeys(otherServer)).contains("log/0");
+    }
+
+    @Test
     void serverWithOldDiskConfirmsNoWrite() {
         MemoryObjectStore oldDisk = new MemoryObjectStore();
         for (String key : Listings.listKeys(original)) {

@@ -9,9 +9,20 @@ final class ConnectionLease {
 
     private @Nullable HttpConnection connection;
     private boolean isReleased;
+    private boolean needsNewConnection;
 
     ConnectionLease(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
+    }
+
+    /** After a change of a DNS record, an older connection can lead to another server than the one that replied. */
+    void recordReply() {
+        needsNewConnection = true;
+    }
+
+    /** Returns whether only a new connection may replace the leased one. */
+    boolean needsNewConnection() {
+        return needsNewConnection;
     }
 
     boolean tryHold(HttpConnection idleConnection) {

@@ -115,11 +115,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void completeExchange(HttpExchange completed, HttpReply completedReply) {
         exchange = null;
         reply = null;
+        ConnectionLease lease = completed.getLease();
+        // A failed condition proves nothing without a read (R1), which has a lease of its own.
+        if (lease != null && completedReply.status() != 412) {
+            lease.recordReply();
+        }
         // A server may refuse a write before it has read the body.
         if (keepAlive && requestWritten.isSuccess() && channel.isActive()) {
             idleSinceNanos = System.nanoTime();
             reuseDelayNanos = completedReply.status() == 412 ? REUSE_DELAY_AFTER_412_NANOS : 0;
-            ConnectionLease lease = completed.getLease();
             if (lease == null || reuseDelayNanos > 0 || !lease.tryHold(this)) {
                 returnToPool();
             }

@@ -186,7 +186,8 @@ final class HttpTransport implements AutoCloseable {
         }
 
         void startExchange(HttpExchange exchange) {
-            HttpConnection connection = takeIdleConnection();
+            ConnectionLease lease = exchange.getLease();
+            HttpConnection connection = lease != null && lease.needsNewConnection() ? null : takeIdleConnection();
             if (connection != null) {
                 connection.sendRequest(exchange);
                 return;

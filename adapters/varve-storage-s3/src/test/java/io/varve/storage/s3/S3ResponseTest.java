@@ -123,6 +123,21 @@ class S3ResponseTest {
     }
 
     @Test
+    void closedLeasedConnectionIsNotReplacedByAnOlderOne() {
+        String notFoundBody = "<Error><Code>NoSuchKey</Code></Error>";
+        ((ConnectionAffinity) store)
+                .runOnOneConnection(leased -> leased.get("first", ByteRange.all())
+                        .thenCompose(ignored -> store.get("other", ByteRange.all()))
+                        .thenRun(() -> server.setResponse(404, notFoundBody, Map.of("Connection", "close")))
+                        .thenCompose(ignored -> leased.get("closing", ByteRange.all()))
+                        .thenCompose(ignored -> leased.get("last", ByteRange.all())))
+                .join();
+
+        assertThat(server.requests.get(3).clientPort())
+                .isNotEqualTo(server.requests.get(1).clientPort());
+    }
+
+    @Test
     void returnsOnlyTheRequestedRange() {
         server.setResponse(200, "0123456789", Map.of("ETag", "\"a\""));
         assertThat(store.get("key", new ByteRange.Slice(2, 3)).join())

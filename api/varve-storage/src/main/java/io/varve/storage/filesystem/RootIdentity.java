@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +29,21 @@ final class RootIdentity {
 
     private volatile boolean allowsReplacement;
 
-    /** The device of the first verified root, if a replacement is allowed. */
-    private volatile @Nullable Object device;
+    /** The other devices above the first verified root, if a replacement is allowed. */
+    private volatile @Nullable Set<Object> mountPointDevices;
+
+    private final DeviceReader deviceReader;
+
+    interface DeviceReader {
+        Object readDevice(Path directory) throws IOException;
+    }
 
     RootIdentity(Path root) {
+        this(root, directory -> Files.getAttribute(directory, "unix:dev"));
+    }
+
+    RootIdentity(Path root, DeviceReader deviceReader) {
+        this.deviceReader = deviceReader;
         this.root = root;
     }
 
@@ -43,21 +56,28 @@ final class RootIdentity {
             verifyProperty(inode, () -> Files.getAttribute(root, "unix:ino"));
             verifyProperty(id, () -> ByteBuffer.wrap(Files.readAllBytes(root.resolve(ID_FILE_NAME))));
         } catch (IOException e) {
-            // The mount point of an absent volume, which may return with data that an erasure awaits, is on another
-            // device.
-            if (device != null && Objects.equals(device, findDevice())) {
+            // An absent volume leaves its mount point, and may return with data that an erasure awaits.
+            Set<Object> devices = mountPointDevices;
+            if (devices != null && Files.isDirectory(root) && !devices.contains(deviceReader.readDevice(root))) {
                 inode.set(null);
                 id.set(null);
             }
             throw e;
         }
-        if (allowsReplacement && device == null) {
-            device = findDevice();
+        if (allowsReplacement && mountPointDevices == null && Files.isDirectory(root)) {
+            mountPointDevices = readMountPointDevices();
         }
     }
 
-    private @Nullable Object findDevice() throws IOException {
-        return Files.isDirectory(root) ? Files.getAttribute(root, "unix:dev") : null;
+    private Set<Object> readMountPointDevices() throws IOException {
+        Set<Object> devices = new HashSet<>();
+        for (Path path : List.of(root, root.toRealPath())) {
+            for (Path parent = path.getParent(); parent != null; parent = parent.getParent()) {
+                devices.add(deviceReader.readDevice(parent));
+            }
+        }
+        devices.remove(deviceReader.readDevice(root));
+        return devices;
     }
 
     /** The root directories of two volumes often have the same inode number. */

@@ -2,7 +2,7 @@ package io.varve.engine.store;
 
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
-import io.varve.storage.internal.ReplaceableStore;
+import io.varve.storage.ReplaceableStore;
 import java.net.URI;
 
 /** Opens the zonal stores that log streams name. A main store implements it to replace the adapters, as in a simulation. */
