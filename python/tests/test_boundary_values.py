@@ -210,6 +210,24 @@ def test_float_enters_decimal_by_shortest_text(database: varve.Database) -> None
 
 
 @pytest.mark.parametrize(
+    ("text", "float_type", "scale"),
+    [
+        ("0.1", pa.float32(), 20),
+        ("0.1", pa.float32(), 2),
+        ("-199.99", pa.float32(), 20),
+        ("1048576.125", pa.float32(), 3),
+        ("5.684341886080802e-14", pa.float64(), 36),
+    ],
+)
+def test_float_gains_no_digits_in_decimal(
+    database: varve.Database, text: str, float_type: pa.DataType, scale: int
+) -> None:
+    database.get_table("events").append({"x": pa.array([], pa.decimal128(38, scale))})
+    database.get_table("events").append({"x": pa.array([float(text)], float_type)})
+    assert database.get_snapshot().read_table("events").to_arrow()["x"].to_pylist() == [Decimal(text)]
+
+
+@pytest.mark.parametrize(
     "keys", [[0.0, -0.0], [math.nan, -math.nan], [pa.MonthDayNano([1, 0, 0]), pa.MonthDayNano([0, 30, 0])]]
 )
 def test_refuses_map_keys_that_sql_finds_equal(database: varve.Database, keys: list[object]) -> None:

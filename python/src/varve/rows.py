@@ -35,7 +35,11 @@ class Rows:
 
         table = cast_columns(_convert_intervals(self._table), lambda type_: map_leaf_types(type_, lambda leaf: leaf))
         arrow_types = {column.type for column in table.columns if _needs_arrow_dtype(column)}
-        return table.to_pandas(types_mapper={type_: pandas.ArrowDtype(type_) for type_ in arrow_types}.get)
+        # pyarrow selects dtypes by name, and would cast columns that share a name to one type.
+        numbered = table.rename_columns([str(index) for index in range(table.num_columns)])
+        frame = numbered.to_pandas(types_mapper={type_: pandas.ArrowDtype(type_) for type_ in arrow_types}.get)
+        frame.columns = table.column_names
+        return frame
 
     def to_polars(self) -> "polars.DataFrame":
         """Raises `ValueError` for a value that polars cannot hold."""
@@ -43,7 +47,11 @@ class Rows:
 
         table = _convert_intervals(self._table)
         for name, column in zip(table.column_names, table.columns, strict=True):
+            if _has_repeated_field_name(column.type):
+                raise ValueError(f"polars keeps only one unnamed field of column '{name}'; name the fields")
             for leaf in iterate_leaves(column):
+                if pa.types.is_decimal128(leaf.type) and _exceeds_precision(leaf):
+                    raise ValueError(f"polars would round a number of column '{name}'; cast it to VARCHAR")
                 if pa.types.is_interval(leaf.type):
                     raise ValueError(f"polars cannot hold the months or nested intervals of column '{name}'")
                 if pa.types.is_time(leaf.type):
@@ -54,6 +62,18 @@ class Rows:
 
 def _get_polars_type(source: pa.DataType) -> pa.DataType:
     return map_leaf_types(source, lambda leaf: _POLARS_TYPES.get(leaf, leaf))
+
+
+def _has_repeated_field_name(source: pa.DataType) -> bool:
+    fields = [source.field(index) for index in range(source.num_fields)]
+    names = {field.name for field in fields}
+    return len(names) < len(fields) or any(_has_repeated_field_name(field.type) for field in fields)
+
+
+def _exceeds_precision(decimals: pa.Array) -> bool:
+    """DuckDB exports a HUGEINT of 39 digits as a decimal of 38."""
+    extremes = pc.min_max(decimals).as_py().values()
+    return any(value and value.adjusted() >= decimals.type.precision - decimals.type.scale for value in extremes)
 
 
 def _needs_arrow_dtype(column: pa.ChunkedArray) -> bool:

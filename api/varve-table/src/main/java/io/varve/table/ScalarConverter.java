@@ -2,6 +2,7 @@ package io.varve.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.varve.table.ColumnType.Kind;
 import java.math.BigDecimal;
 import java.util.function.IntFunction;
@@ -9,6 +10,7 @@ import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.FixedSizeBinaryVector;
+import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.FloatingPointVector;
 import org.apache.arrow.vector.IntervalDayVector;
 import org.apache.arrow.vector.IntervalYearVector;
@@ -66,7 +68,18 @@ final class ScalarConverter {
 
     /** A fraction counts as its shortest text. Throws {@link NumberFormatException} unless {@code value} is finite. */
     private static BigDecimal convertToDecimal(double value) {
-        return value == Math.rint(value) ? new BigDecimal(value) : BigDecimal.valueOf(value);
+        // Double.toString gives the shortest text only from Java 19 on.
+        return value == Math.rint(value)
+                ? new BigDecimal(value)
+                : new BigDecimal(NumberOutput.toString(value, /* useFastWriter= */ true));
+    }
+
+    /** The shortest text of a float's double counts only if it is the exact value. */
+    private static BigDecimal convertFloatToDecimal(float value) {
+        BigDecimal decimal = convertToDecimal(value);
+        return decimal.compareTo(new BigDecimal(value)) == 0
+                ? decimal
+                : new BigDecimal(NumberOutput.toString(value, /* useFastWriter= */ true));
     }
 
     private static String formatNumber(FieldVector source, int index) {
@@ -77,7 +90,8 @@ final class ScalarConverter {
 
     private static BigDecimal readNumber(FieldVector source, int index) {
         if (source instanceof FloatingPointVector numbers) {
-            return convertToDecimal(numbers.getValueAsDouble(index));
+            double value = numbers.getValueAsDouble(index);
+            return source instanceof Float8Vector ? convertToDecimal(value) : convertFloatToDecimal((float) value);
         }
         if (source instanceof UInt8Vector unsigned) {
             return new BigDecimal(unsigned.getObjectNoOverflow(index));
