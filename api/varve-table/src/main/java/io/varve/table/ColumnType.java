@@ -73,12 +73,20 @@ public final class ColumnType {
     private @Nullable ImmutableMap<String, Integer> childIndexes;
 
     public ColumnType(String name) {
-        this(name, TypeParser.parseType(name));
+        this(name, TypeParser.parseType(name, /* acceptsQueryTypes= */ false));
     }
 
     ColumnType(String name, TypeParser.ParsedType parsed) {
         this.name = name;
         this.parsed = parsed;
+    }
+
+    /**
+     * Returns the structure of a query's type that no column can have. A {@code TUPLE} within it is a struct whose field names
+     * count from 1, and a {@code VARIANT} or a {@code GEOMETRY} is a child of the kind {@link Kind#UNSUPPORTED}.
+     */
+    public static ColumnType parseQueryType(String name) {
+        return new ColumnType(name, TypeParser.parseType(name, /* acceptsQueryTypes= */ true));
     }
 
     public static ColumnType ofDecimal(int precision, int scale) {

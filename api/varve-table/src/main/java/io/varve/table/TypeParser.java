@@ -36,6 +36,7 @@ final class TypeParser {
     private static final ImmutableMap<String, ParsedType> SCALAR_TYPES = listScalarTypes();
 
     private final String text;
+    private final boolean acceptsQueryTypes;
     private int position;
 
     record ParsedType(String sql, Kind kind, ArrowType arrowType, List<Column> children, Set<String> enumValues) {
@@ -44,17 +45,19 @@ final class TypeParser {
         }
     }
 
-    private TypeParser(String text) {
+    private TypeParser(String text, boolean acceptsQueryTypes) {
         this.text = text;
+        this.acceptsQueryTypes = acceptsQueryTypes;
     }
 
-    static ParsedType parseType(String name) {
+    /** With {@code acceptsQueryTypes}, a tuple is a struct, and a VARIANT or a GEOMETRY is an unsupported part. */
+    static ParsedType parseType(String name, boolean acceptsQueryTypes) {
         ParsedType scalar = SCALAR_TYPES.get(name);
         if (scalar != null) {
             return scalar;
         }
         try {
-            TypeParser parser = new TypeParser(name);
+            TypeParser parser = new TypeParser(name, acceptsQueryTypes);
             ParsedType type = parser.readType(0);
             checkArgument(parser.position == name.length());
             return type;
@@ -107,12 +110,19 @@ final class TypeParser {
         int start = position;
         String name = readToken(TYPE_NAME);
         ParsedType type = SCALAR_TYPES.get(name);
-        if (type == null) {
+        if (acceptsQueryTypes && name.matches("VARIANT|GEOMETRY")) {
+            if (skipSymbol("('")) {
+                readQuoted("'");
+                checkArgument(skipSymbol(")"));
+            }
+            type = new ParsedType(name, Kind.UNSUPPORTED, ArrowType.Utf8.INSTANCE);
+        } else if (type == null) {
             checkArgument(skipSymbol("("));
             type = switch (name) {
                 case "DECIMAL" -> readDecimal();
                 case "ENUM" -> readEnum();
                 case "MAP" -> readMap(depth);
+                case "TUPLE" -> readTuple(depth);
                 case "STRUCT", "UNION" -> readFields(Kind.valueOf(name), depth);
                 default -> throw new IllegalArgumentException(name);
             };
@@ -165,6 +175,15 @@ final class TypeParser {
                 createNestedType(Kind.STRUCT, ArrowType.Struct.INSTANCE, List.of(key, readChild("value", depth)));
         return createNestedType(
                 Kind.MAP, new ArrowType.Map(false), List.of(new Column("entries", new ColumnType(entry.sql(), entry))));
+    }
+
+    private ParsedType readTuple(int depth) {
+        checkArgument(acceptsQueryTypes);
+        List<Column> fields = new ArrayList<>();
+        do {
+            fields.add(readChild(Integer.toString(fields.size() + 1), depth));
+        } while (skipSymbol(","));
+        return createNestedType(Kind.STRUCT, ArrowType.Struct.INSTANCE, List.copyOf(fields));
     }
 
     private ParsedType readFields(Kind kind, int depth) {

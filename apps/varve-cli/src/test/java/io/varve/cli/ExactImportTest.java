@@ -95,6 +95,19 @@ class ExactImportTest extends TableCommandTestBase {
                 "'1.200' in column 'x' is ambiguous");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            (j, 0.1::FLOAT, NULL)            | [1.00000000000000000001,0.1,null]
+            list_zip([j], [1.50, 2])         | [[1.00000000000000000001,1.50],[null,2.00]]
+            MAP {1: ((1, 'a'), j), 2: NULL}  | {'1':[[1,'a'],1.00000000000000000001],'2':null}
+            {'z': j, 'a': 1.5::VARIANT}      | {'z':1.00000000000000000001,'a':1.5}
+            union_value(u := row(j))         | {'u':[1.00000000000000000001]}
+            """)
+    void keepsAllDigitsOfJsonInTupleOrBesideVariant(String value, String expected) {
+        assertThat(queryRows("SELECT [" + value + "] FROM (SELECT '1.00000000000000000001'::JSON AS j)"))
+                .isEqualTo("[[[" + expected + "]]]");
+    }
+
     @Test
     void keepsAllDigitsOfVariantInJson() {
         importValue("{'a': 123456789012345.6789}::VARIANT AS x UNION ALL SELECT NULL", "JSON")

@@ -58,18 +58,36 @@ public record ValueSql(String sql, ColumnType type) {
                         .formatted(mapElements(entry ->
                                 formatJsonEntry(NestedText.formatForImport(entry.getField(0)), entry.getField(1)))));
             case STRUCT ->
-                formatUnlessNull("concat('{', %s, '}')".formatted(joinFields(0, ", ',', ", this::formatJsonField)));
+                formatUnlessNull(
+                        isTuple()
+                                ? "concat('[', %s, ']')"
+                                        .formatted(joinFields(
+                                                0,
+                                                ", ',', ",
+                                                index -> getField(index).formatJsonOrNull()))
+                                : "concat('{', %s, '}')".formatted(joinFields(0, ", ',', ", this::formatJsonField)));
             case UNION ->
                 "('{' || CASE %s %s END || '}')"
                         .formatted(
                                 getField(0).sql,
                                 joinFields(1, " ", index -> "WHEN " + (index - 1) + " THEN " + formatJsonField(index)));
-            case UNSUPPORTED ->
-                type.name().contains("VARIANT") || type.name().contains("DECIMAL")
-                        ? formatUnlessNull(sql + "::VARIANT::JSON::VARCHAR")
-                        : "to_json(" + sql + ")::VARCHAR";
+            case UNSUPPORTED -> formatUnsupportedJson();
             default -> "to_json(" + sql + "::VARCHAR)::VARCHAR";
         };
+    }
+
+    private String formatUnsupportedJson() {
+        ColumnType structure = ColumnType.parseQueryType(type.name());
+        if (structure.isNested()) {
+            return new ValueSql(sql, structure).formatJson();
+        }
+        return type.name().contains("VARIANT") || type.name().contains("DECIMAL")
+                ? formatUnlessNull(sql + "::VARIANT::JSON::VARCHAR")
+                : "to_json(" + sql + ")::VARCHAR";
+    }
+
+    private boolean isTuple() {
+        return type.getKind() == Kind.STRUCT && type.name().startsWith("TUPLE(");
     }
 
     /** Returns one member of a JSON object. {@code key} is an expression of type VARCHAR. */
@@ -136,7 +154,9 @@ public record ValueSql(String sql, ColumnType type) {
 
     /** Returns the child at {@code index} of a struct or a union. */
     public ValueSql getField(int index) {
-        String name = SqlText.quoteString(type.getChildren().get(index).name());
+        String name = isTuple()
+                ? Integer.toString(index + 1)
+                : SqlText.quoteString(type.getChildren().get(index).name());
         String field = type.getKind() == Kind.STRUCT
                 ? "struct_extract(" + sql + ", " + name + ")"
                 : index == 0 ? "enum_code(union_tag(" + sql + "))" : "union_extract(" + sql + ", " + name + ")";
