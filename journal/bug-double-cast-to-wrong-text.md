@@ -9,6 +9,14 @@
 **Still open in Python.** The package uses the installed DuckDB. The newest build that CI can install is 1.5.1, which has the bug, so a requirement of 2.0.1
 could not be tested. Rewriting the query would miss implicit casts, nested values and `format`, which prints the same digits.
 
+| Tried with 1.5.1 | Result |
+|---|---|
+| A newer build from conda-forge or Debian | conda-forge ends at 1.5.1, and Debian has none |
+| Replacing the cast with a macro or a type of that name | The macro is ignored, and the type is refused. The Python API cannot register a cast |
+| Correcting the result | The wrong texts of 2^81 and 2^91 are the right ones of 2^82 and 2^92. Concatenation and `string_agg` give them too |
+
+What remains is to require `duckdb>=2.0.1` once the tests can run with it.
+
 **Test.** `ExactImportTest.castOfPowerOfTwoToTextKeepsItsValue`. `test_cast_of_power_of_two_to_text_keeps_its_value` is expected to fail below DuckDB 2.0.1.
 
 **Cost.** Speed was not measured.
