@@ -239,7 +239,7 @@ public final class Node implements RequestHandler, MonitoredNode {
     public CompletableFuture<Void> shutDown() {
         coordinator
                 .leaveCluster()
-                .thenCompose(ignored -> streams.shutDown())
+                .thenCompose(hasSuccessor -> streams.shutDown(hasSuccessor))
                 .thenCompose(ignored -> streams.needsZones()
                         ? CompletableFuture.allOf()
                         : store.getZoneOwnership().recordCleanStop(store))

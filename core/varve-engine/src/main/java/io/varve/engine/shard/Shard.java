@@ -350,9 +350,8 @@ public final class Shard {
                         .noneMatch(extent -> StreamLayout.isZonal(extent.getStreamId()))) {
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> checkpoint = leader.writeFinalCheckpoint();
-        context.streams().requestEndAtShutdown(checkpoint);
-        return checkpoint.exceptionally(error -> {
+        context.streams().requestEndAtShutdown();
+        return leader.writeFinalCheckpoint().exceptionally(error -> {
             LOGGER.warn(
                     "Shard {} still needs its zonal log: {}",
                     log.shard(),

@@ -42,15 +42,14 @@ final class StreamTrimmer {
         }
     }
 
-    /** Returns whether the record was trimmed to the durable slot before a timeout. Other stopping nodes may have to checkpoint first. */
-    CompletableFuture<Boolean> trimAllSlots() {
+    /** Completes when the record is trimmed to the durable slot, or after a timeout. Other stopping nodes may have to checkpoint first. */
+    CompletableFuture<Void> trimAllSlots() {
         long startNanos = store.getEnvironment().nanoTime();
         return Futures.repeatWhile(
-                        () -> raiseTrimSlot()
-                                .thenApply(ignored -> !isTrimmed()
-                                        && store.getEnvironment().nanoTime() - startNanos < FINAL_TRIM_TIMEOUT_NANOS),
-                        task -> store.getEventLoop().schedule(FINAL_ROUND_DELAY_NANOS, task))
-                .thenApply(ignored -> isTrimmed());
+                () -> raiseTrimSlot()
+                        .thenApply(ignored -> !isTrimmed()
+                                && store.getEnvironment().nanoTime() - startNanos < FINAL_TRIM_TIMEOUT_NANOS),
+                task -> store.getEventLoop().schedule(FINAL_ROUND_DELAY_NANOS, task));
     }
 
     private boolean isTrimmed() {

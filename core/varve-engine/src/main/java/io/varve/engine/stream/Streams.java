@@ -3,6 +3,7 @@ package io.varve.engine.stream;
 import io.varve.engine.flow.WriteWindow;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.EventLoop;
+import io.varve.protocol.runtime.Futures;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +19,17 @@ import org.jspecify.annotations.Nullable;
 public final class Streams {
     private static final long READER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long ZONE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final WriterFactory writerFactory;
     private final StoreClient readerStore;
     private final StreamOptions options;
     private final StreamCollector collector;
     private final RedundancyMonitor redundancy;
-    private final AtomicInteger missingCheckpointCount = new AtomicInteger();
+    private final Roots roots;
     private volatile boolean endsStreamAtShutdown;
-    private volatile boolean hasLeftZones;
+    private volatile boolean needsZones;
     private volatile BooleanSupplier hasLegacyPeer = () -> false;
 
     // Confined to the readers' event loop.
@@ -50,6 +51,7 @@ public final class Streams {
                 () -> hasLegacyPeer.getAsBoolean());
         this.readerStore = store.newChild(store.getEnvironment().newPriorityEventLoop());
         this.options = options;
+        this.roots = roots;
         // A backup or fsck walks the logs of all shards, and so needs every retained segment once for each.
         this.cache = new SegmentCache(Math.max(
                 SegmentCache.DEFAULT_CAPACITY_BYTES,
@@ -78,34 +80,62 @@ public final class Streams {
     }
 
     /** Tells {@link #shutDown} that a root will keep naming this process's stream. */
-    public void requestEndAtShutdown(CompletableFuture<Void> finalCheckpoint) {
-        missingCheckpointCount.incrementAndGet();
-        finalCheckpoint.thenRun(missingCheckpointCount::decrementAndGet);
+    public void requestEndAtShutdown() {
         endsStreamAtShutdown = true;
     }
 
-    /** Trims and ends this process's stream if that was requested, so that no reader needs its zones. The future succeeds within a bounded time. */
-    public synchronized CompletableFuture<Void> shutDown() {
-        StreamWriter current = findOpenWriter().orElse(null);
-        if (!endsStreamAtShutdown || current == null) {
+    /**
+     * Trims and ends this process's stream if that was requested, so that no reader needs its zones. The future succeeds
+     * within a bounded time.
+     *
+     * @param hasSuccessor whether another node can lead. Otherwise the store decides {@link #needsZones}
+     */
+    public synchronized CompletableFuture<Void> shutDown(boolean hasSuccessor) {
+        needsZones = !hasSuccessor && (endsStreamAtShutdown || hasLogStores());
+        if (!endsStreamAtShutdown && !needsZones) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> result = new CompletableFuture<>();
         readerStore.getEventLoop().schedule(SHUTDOWN_TIMEOUT_NANOS, () -> result.complete(null));
-        writerFactory
-                .trimLatestStream()
-                .thenCompose(isTrimmed -> {
-                    current.stopWriting("the node stops");
-                    return sealOwnStream(current)
-                            .thenRun(() -> hasLeftZones = isTrimmed || !StreamLayout.isZonal(current.getStreamId()));
-                })
+        endOwnStream()
+                .thenComposeAsync(
+                        ignored -> needsZones ? awaitZoneRelease() : CompletableFuture.<Void>completedFuture(null),
+                        readerStore.getEventLoop())
                 .whenComplete((ignored, error) -> result.complete(null));
         return result;
     }
 
-    /** Returns whether this process has left shards without a successor, and {@link #shutDown} has not moved their log out of the zones. */
+    private CompletableFuture<?> endOwnStream() {
+        StreamWriter current = findOpenWriter().orElse(null);
+        if (!endsStreamAtShutdown || current == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return writerFactory.trimLatestStream().thenCompose(ignored -> {
+            current.stopWriting("the node stops");
+            return sealOwnStream(current);
+        });
+    }
+
+    /** Polls, because nodes that stop together end their streams at different times. */
+    private CompletableFuture<Void> awaitZoneRelease() {
+        return Futures.repeatWhile(
+                        this::hasUntrimmedZonalStream,
+                        task -> readerStore.getEventLoop().schedule(ZONE_CHECK_INTERVAL_NANOS, task))
+                .thenRun(() -> needsZones = false);
+    }
+
+    private CompletableFuture<Boolean> hasUntrimmedZonalStream() {
+        return roots.readNamedStreams(readerStore)
+                .thenCompose(streamIds -> Futures.collectResults(streamIds.stream()
+                        .filter(StreamLayout::isZonal)
+                        .map(streamId -> StreamRecord.readRecord(readerStore, streamId))
+                        .toList()))
+                .thenApply(records -> records.stream().anyMatch(record -> record.trimSlot() < record.endSlot()));
+    }
+
+    /** Returns whether {@link #shutDown} had no successor, and could not confirm that no root needs a zonal stream. */
     public boolean needsZones() {
-        return endsStreamAtShutdown && (!hasLeftZones || missingCheckpointCount.get() > 0);
+        return needsZones;
     }
 
     /** Returns whether this process has seen a zone fail, and the failure of another could still lose data or a shard. */

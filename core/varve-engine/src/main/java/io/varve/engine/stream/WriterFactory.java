@@ -78,7 +78,7 @@ final class WriterFactory {
     }
 
     /** See {@link StreamTrimmer#trimAllSlots}. A stream must have been opened. */
-    CompletableFuture<Boolean> trimLatestStream() {
+    CompletableFuture<Void> trimLatestStream() {
         return Objects.requireNonNull(latestTrimmer).trimAllSlots();
     }
 

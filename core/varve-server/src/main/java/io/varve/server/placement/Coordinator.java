@@ -140,8 +140,8 @@ public final class Coordinator {
         return joined;
     }
 
-    /** Hands over all shards and leaves the cluster. The future completes within a bounded time and never fails. */
-    public CompletableFuture<Void> leaveCluster() {
+    /** Hands over all shards and leaves the cluster. The future succeeds within a bounded time, with whether another node can lead. */
+    public CompletableFuture<Boolean> leaveCluster() {
         loop.execute(() -> {
             if (phase == Phase.JOINING || phase == Phase.RUNNING) {
                 phase = Phase.DRAINING;
@@ -149,7 +149,9 @@ public final class Coordinator {
                 updateState();
             }
         });
-        return stopped;
+        return stopped.thenApplyAsync(
+                ignored -> view.getLiveMembers().stream().anyMatch(member -> member.getState() == Member.State.ACTIVE),
+                loop);
     }
 
     /** Answers another node. Throws {@link IllegalArgumentException} if {@code request} is malformed. */

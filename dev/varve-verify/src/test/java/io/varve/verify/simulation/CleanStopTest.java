@@ -47,13 +47,47 @@ class CleanStopTest extends ScenarioTestBase {
     void lastNodeReportsThatItsCheckpointDidNotFinish() {
         cluster.addZones(() -> LatencyProfile.EXPRESS);
         restartCluster();
-        List<Node> nodes = cluster.getNodes().stream().map(cluster::getNode).toList();
         storeFaults.addRule(
                 FaultKind.HANG,
                 () -> Duration.ofMinutes(1),
                 request -> request.key().contains("/index/") && request.operation() != Operation.GET);
         await(newCommit(database, "a").commitAsync());
 
+        assertStopReportsNeedForZones();
+    }
+
+    @Test
+    void lastNodeReportsThatItsReleaseDidNotFinish() {
+        SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+        restartCluster();
+        await(newCommit(database, "a").commitAsync());
+        zones.getStores()
+                .forEach(zone -> zone.getFaults()
+                        .addRule(
+                                FaultKind.HANG,
+                                () -> Duration.ofMinutes(1),
+                                request -> request.operation() != Operation.GET));
+
+        assertStopReportsNeedForZones();
+    }
+
+    @Test
+    void nodeThatStopsBeforeItsTakeoversReportsTheLogOfItsPredecessor() {
+        cluster.addZones(() -> LatencyProfile.EXPRESS);
+        restartCluster();
+        await(newCommit(database, "a").commitAsync());
+        cluster.getNodes().forEach(SimulatedProcess::kill);
+        storeFaults.addRule(
+                FaultKind.HANG,
+                () -> Duration.ofMinutes(1),
+                request -> request.key().startsWith("shards/") && request.operation() != Operation.GET);
+        restartCluster();
+
+        assertStopReportsNeedForZones();
+    }
+
+    private void assertStopReportsNeedForZones() {
+        List<Node> nodes = cluster.getNodes().stream().map(cluster::getNode).toList();
         cluster.getNodes().forEach(SimulatedProcess::terminate);
         runSeconds(15);
 
