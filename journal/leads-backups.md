@@ -7,3 +7,6 @@
 | A gap ends a log of 0.1.0 | `MigrationTest.refusesLogThatLostASegmentBeforeItsMigration`, which is expected to fail | That release had up to 500 segments in flight and declared none durable, so a crash leaves the same objects. It is a known issue |
 | A pack's checksum sum ignores the order of its blocks | Read `Packer` and `Repacker` | The log decides the order. Two orders need two copies of the store with different histories, and a backup refuses the second copy |
 | A damaged first page or snapshot skips the check of the previous backup | Read `PreviousBackup` | Intended: that backup cannot be restored, and the next run must be able to repair it. The source's location is still compared |
+| A first run that fails already records its source in the destination | Read `BackupHead` | Intended: the next run reuses its objects, so it must have the same source. The error names `--adopt` |
+| The `restore` marker stays in the store of a node that won the race | `ClusterBackupTest.restoreThatLosesToANodeLeavesNoMarker` | Already fixed |
+| A lost key reads as committed after a drop or a re-creation | `RestoredOutcomeTest.lostKeyStaysCancelledAfterDropAndCreation` | Already fixed |

@@ -112,6 +112,8 @@ public final class ClusterRestore {
                                 StreamFooter.getDefaultInstance().toByteString())))
                 .thenCompose(ignored -> forEachImage(transfer, backup, ClusterRestore::copyShard))
                 .thenCompose(ignored -> forEachImage(transfer, backup, ClusterRestore::writeCheckpoint))
+                // If the destination has lost objects, the next run needs the marker to continue.
+                .thenCompose(ignored -> transfer.tryWriteObject(MARKER_KEY, null, ObjectContent.fromMessage(backup)))
                 .thenCompose(ignored -> transfer.requiredKeys().verifyStored(transfer.destination()))
                 .thenCompose(ignored -> transfer.writeObject(
                         ClusterIdentity.KEY,

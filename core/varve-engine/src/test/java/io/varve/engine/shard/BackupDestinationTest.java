@@ -100,6 +100,23 @@ class BackupDestinationTest extends BackupTestBase {
         assertThat(readObjects(destination)).doesNotContainKey("cluster");
     }
 
+    @Test
+    void restoreThatLostItsMarkerTooCanRunAgain() {
+        replaceTable(fixture, leader);
+        createBackup("");
+        Testbed destination = ClusterBackupTest.newTestbed(fixture);
+        CompletableFuture<BackupReport> restore =
+                startRestore(fixture, backupTestbed, destination.connectStore("restore"));
+        loseNextObjects(destination, key -> key.contains("/data/"));
+        loseNextObjects(destination, key -> true);
+        assertThatThrownBy(() -> fixture.environment.await(restore)).hasMessageContaining("; run the command again");
+
+        fixture.environment.await(startRestore(fixture, backupTestbed, destination.connectStore("rerun")));
+
+        assertHealthy(new ShardFixture(7, ClusterBackupTest.OPTIONS, readObjects(destination)));
+        assertThat(readObjects(destination)).doesNotContainKey("restore");
+    }
+
     private void loseNextObjects(Testbed testbed, Predicate<String> filter) {
         fixture.environment.runUntil(
                 () -> readObjects(testbed).keySet().stream().anyMatch(filter), Duration.ofMinutes(1));
