@@ -35,6 +35,8 @@ def parse_response(text: str) -> Response:
             pass
         case _:
             response.MergeFrom(create_failure_response(getattr(failures, name), f"Scripted {name}"))
+    if "clocks" in flags:
+        response.log_status.shard_time_us, response.log_status.time_ms = 0, 1_000_000
     if "fenced" in flags:
         response.failure.log_position = 18
     if "unrecorded" in flags:

@@ -260,3 +260,12 @@ def test_drop_carries_log_position_from_its_start(node: ScriptedNode) -> None:
     with varve.connect(node.address) as client:
         client.drop_database("acme")
     assert [request.log_position for request in node.requests["drop_database"]] == [17, 17]
+
+
+def test_drop_carries_its_start_by_both_clocks_of_the_leader(node: ScriptedNode) -> None:
+    node.scripts.update(get_log_position="NOT_LEADER POSITION+17+clocks", drop_database="RECEIPT")
+    with varve.connect(node.address) as client:
+        client.drop_database("acme")
+    start = node.requests["drop_database"][0].run_start
+    assert start.shard_time_us < 0
+    assert start.time_ms == 1_000_000 - abs(start.shard_time_us) // 1000

@@ -173,6 +173,8 @@ class Job:
                 shard_time_us=response.log_status.shard_time_us - elapsed_us,
                 known_fence_position=self._known_fence_position,
             )
+            if response.log_status.HasField("time_ms"):
+                self._run_start.time_ms = response.log_status.time_ms - elapsed_us // 1000
 
     async def run_step(self, step: Awaitable[_T]) -> _T:
         """Awaits a `step` other than the mutation. Its failure alone proves nothing about other runs."""

@@ -156,11 +156,13 @@ class GetLogPosition(_message.Message):
     def __init__(self, for_upload: bool = ...) -> None: ...
 
 class LogStatus(_message.Message):
-    __slots__ = ("log_position", "upload_generation", "shard_time_us")
+    __slots__ = ("log_position", "upload_generation", "shard_time_us", "time_ms")
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    TIME_MS_FIELD_NUMBER: _ClassVar[int]
     log_position: int
     upload_generation: int
     shard_time_us: int
-    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ...) -> None: ...
+    time_ms: int
+    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ..., time_ms: _Optional[int] = ...) -> None: ...

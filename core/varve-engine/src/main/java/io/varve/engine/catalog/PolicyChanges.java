@@ -33,6 +33,7 @@ final class PolicyChanges {
         SettingChange record = SettingChange.newBuilder()
                 .setLogPosition(decision.getLogPosition())
                 .setShardTimeUs(decision.getShardTimeMicros())
+                .setLeaderTimeMs(decision.getWallTime().millis())
                 .setTimeMs(Math.min(decision.getWallTime().millis(), Removals.getStartMillis(request)))
                 .build();
         for (FieldDescriptor setting : PolicySettings.getDescriptor().getFields()) {
@@ -45,7 +46,12 @@ final class PolicyChanges {
                     && !Objects.equals(
                             values.get(setting), current.getAllFields().get(setting))
                     && (Removals.precedesCreation(decision, request, last.getLogPosition(), last.getTimeMs())
-                            || Removals.hasLatePosition(request, last.getShardTimeUs(), last.getTimeMs()))) {
+                            || Removals.hasLatePosition(
+                                    request,
+                                    decision.getShardTimeMicros(),
+                                    last.getShardTimeUs(),
+                                    last.getTimeMs(),
+                                    last.getLeaderTimeMs()))) {
                 throw new FailureException(
                         FailureCode.VERSION_CONFLICT,
                         "Policy setting " + setting.getName() + " was changed after this call began"

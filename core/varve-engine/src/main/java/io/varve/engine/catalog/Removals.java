@@ -10,6 +10,7 @@ import io.varve.protocol.RequestId;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RunStart;
 import io.varve.protocol.v1.TagDescriptor;
 import java.util.concurrent.TimeUnit;
 
@@ -34,7 +35,12 @@ public final class Removals {
                         Math.max(creation.getLogPosition(), database.getImportPosition()),
                         creationMillis)
                 || (database.hasCreationTimeUs()
-                        && hasLatePosition(request, database.getCreationTimeUs(), creationMillis))) {
+                        && hasLatePosition(
+                                request,
+                                decision.getShardTimeMicros(),
+                                database.getCreationTimeUs(),
+                                creationMillis,
+                                creationMillis))) {
             throw newConflict(request, database, "it");
         }
     }
@@ -76,11 +82,21 @@ public final class Removals {
                 && decision.getWallTime().getMinMillis() - startMillis > maxDelayMillis;
     }
 
-    /** A slow reply makes run_start too early, so for a small difference the time of day must agree that the call preceded the creation. */
-    static boolean hasLatePosition(Request request, long shardTimeMicros, long creationMillis) {
-        long delayMicros =
-                request.hasRunStart() ? shardTimeMicros - request.getRunStart().getShardTimeUs() : 0;
-        return delayMicros > MAX_REPLY_DELAY_MICROS || (delayMicros > 0 && getIssueMillis(request) < creationMillis);
+    /**
+     * Returns whether the call of {@code request} began before the decision at the shard time {@code decisionMicros}. A slow
+     * reply or a change of leader makes run_start too early, so one time of day must agree: the caller's with {@code
+     * callerMillis}, or the leader's with {@code leaderMillis}.
+     */
+    static boolean hasLatePosition(
+            Request request, long nowMicros, long decisionMicros, long callerMillis, long leaderMillis) {
+        // A time in the future is from another shard. Release 0.3.0 keeps it when it restores a database.
+        if (!request.hasRunStart() || decisionMicros > nowMicros) {
+            return false;
+        }
+        RunStart start = request.getRunStart();
+        long delayMicros = decisionMicros - start.getShardTimeUs();
+        return (delayMicros > MAX_REPLY_DELAY_MICROS && (!start.hasTimeMs() || start.getTimeMs() < leaderMillis))
+                || (delayMicros > 0 && getIssueMillis(request) < callerMillis);
     }
 
     /** The position of an empty log is zero. */

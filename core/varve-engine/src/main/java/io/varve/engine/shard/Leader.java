@@ -329,7 +329,8 @@ final class Leader {
                 .setLogPosition(epoch.getWriter().getDurablePosition())
                 .setUploadGeneration(request.getForUpload() ? uploadGenerations.acquireGeneration(view) : 0);
         if (!request.getForUpload()) {
-            status.setShardTimeUs(epoch.getClock().getUptimeMicros());
+            status.setShardTimeUs(epoch.getClock().getUptimeMicros())
+                    .setTimeMs(epoch.getEnvironment().currentTimeMillis());
         }
         return Response.newBuilder().setLogStatus(status).build();
     }

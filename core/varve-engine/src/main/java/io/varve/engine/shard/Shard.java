@@ -87,7 +87,8 @@ public final class Shard {
                 return CompletableFuture.completedFuture(Response.newBuilder()
                         .setLogStatus(LogStatus.newBuilder()
                                 .setLogPosition(leader.getEpoch().getWriter().getDurablePosition())
-                                .setShardTimeUs(leader.getEpoch().getClock().getUptimeMicros()))
+                                .setShardTimeUs(leader.getEpoch().getClock().getUptimeMicros())
+                                .setTimeMs(leader.getEpoch().getEnvironment().currentTimeMillis()))
                         .build());
             }
         }

@@ -18,11 +18,16 @@ public record RunOrigin(long startNanos, long knownFencePosition) {
     /** Returns a start that is not later than the true one, or empty if the node that sent {@code status} has no clock. */
     Optional<RunStart> computeStart(LogStatus status, long nowNanos) {
         long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos);
-        return status.hasShardTimeUs()
-                ? Optional.of(RunStart.newBuilder()
-                        .setShardTimeUs(status.getShardTimeUs() - elapsedMicros - elapsedMicros / DRIFT_DIVISOR)
-                        .setKnownFencePosition(knownFencePosition)
-                        .build())
-                : Optional.empty();
+        if (!status.hasShardTimeUs()) {
+            return Optional.empty();
+        }
+        long maxElapsedMicros = elapsedMicros + elapsedMicros / DRIFT_DIVISOR;
+        RunStart.Builder start = RunStart.newBuilder()
+                .setShardTimeUs(status.getShardTimeUs() - maxElapsedMicros)
+                .setKnownFencePosition(knownFencePosition);
+        if (status.hasTimeMs()) {
+            start.setTimeMs(status.getTimeMs() - TimeUnit.MICROSECONDS.toMillis(maxElapsedMicros));
+        }
+        return Optional.of(start.build());
     }
 }

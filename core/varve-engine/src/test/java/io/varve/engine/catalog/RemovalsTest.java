@@ -1,0 +1,33 @@
+package io.varve.engine.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.RunStart;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RemovalsTest {
+    /** The database was created at the shard time 50 s and the time of day 1,000 s. The call began at the shard time 40 s. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "stalled call, 60, 990, 990, true",
+        "stalled call with a clock that is ahead, 60, 2000, 990, true",
+        "stalled call to a leader whose clock is ahead, 60, 990, 2000, true",
+        "call that waited for a new leader, 60, 1015, 1015, false",
+        "creation time from another shard, 45, 1000, 999, false"
+    })
+    void detectsLatePosition(String name, long nowSeconds, long issueSeconds, long startSeconds, boolean expected) {
+        Request request = Request.newBuilder()
+                .setRequestId(RequestId.generate(issueSeconds * 1000, new SplittableRandom(1))
+                        .toString())
+                .setRunStart(RunStart.newBuilder().setShardTimeUs(40_000_000).setTimeMs(startSeconds * 1000))
+                .build();
+
+        assertThat(Removals.hasLatePosition(request, nowSeconds * 1_000_000, 50_000_000, 1_000_000, 1_000_000))
+                .as(name)
+                .isEqualTo(expected);
+    }
+}
