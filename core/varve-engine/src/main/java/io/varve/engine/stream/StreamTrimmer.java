@@ -3,8 +3,13 @@ package io.varve.engine.stream;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.Futures;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,17 +23,30 @@ final class StreamTrimmer {
     private static final long FINAL_ROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long FINAL_TRIM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A successor writes its first checkpoint well within this time. */
+    private static final long SUCCESSOR_CHECKPOINT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     private final StoreClient store;
     private final StreamWriter writer;
     private final RecordPublisher publisher;
     private final Roots roots;
     private final Duration interval;
+    private final IntConsumer stallListener;
+    private final Map<StreamChannel, Long> releaseNanosByChannel = new HashMap<>();
 
     private long sweptSlot;
     private long idleRoundCount;
     private int roundsUntilListing = ROUNDS_PER_LISTING;
 
-    StreamTrimmer(StoreClient store, StreamWriter writer, RecordPublisher publisher, Roots roots, Duration interval) {
+    /** {@code stallListener} receives a shard that has left the stream and still keeps it from being trimmed. */
+    StreamTrimmer(
+            StoreClient store,
+            StreamWriter writer,
+            RecordPublisher publisher,
+            Roots roots,
+            Duration interval,
+            IntConsumer stallListener) {
+        this.stallListener = stallListener;
         this.store = store;
         this.writer = writer;
         this.publisher = publisher;
@@ -70,8 +88,21 @@ final class StreamTrimmer {
                                 StreamLayout.getSlotPrefix(writer.getStreamId()),
                                 Futures.unwrapCause(error).toString());
                     }
+                    reportStalledShards();
                     scheduleRound();
                 });
+    }
+
+    private void reportStalledShards() {
+        long nowNanos = store.getEnvironment().nanoTime();
+        List<StreamChannel> channels = writer.listReleasedChannels();
+        releaseNanosByChannel.keySet().retainAll(Set.copyOf(channels));
+        for (StreamChannel channel : channels) {
+            long releaseNanos = releaseNanosByChannel.computeIfAbsent(channel, ignored -> nowNanos);
+            if (nowNanos - releaseNanos >= SUCCESSOR_CHECKPOINT_TIMEOUT_NANOS) {
+                stallListener.accept(channel.getShard());
+            }
+        }
     }
 
     /** Only a successor's root can cover the last sections of an ended epoch. */

@@ -150,7 +150,16 @@ final class WriterFactory {
         StreamWriter writer = new StreamWriter(store, record.streamId(), options.writePolicy(), latencyNanos);
         RecordPublisher publisher = new RecordPublisher(store, writer, record, hasLegacyPeer);
         writer.setProgressListener(publisher::publishProgress);
-        StreamTrimmer trimmer = new StreamTrimmer(store, writer, publisher, roots, options.trimInterval());
+        StreamTrimmer trimmer = new StreamTrimmer(
+                store,
+                writer,
+                publisher,
+                roots,
+                options.trimInterval(),
+                shard -> replaceWriter(
+                        writer,
+                        () -> selectZones(options.logStores()),
+                        "shard " + shard + " has no checkpoint that allows trimming this one"));
         trimmer.scheduleRound();
         latestTrimmer = trimmer;
         if (!zones.isEmpty()) {

@@ -8,6 +8,7 @@ import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.GetErasure;
+import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.storage.ListPage;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a shard that writes no checkpoint does to the other shards of its node. */
 class StalledShardTest {
@@ -40,6 +42,40 @@ class StalledShardTest {
                     .hasMessageContaining("shards/2/index/");
         }
         fixture.environment.runFor(Duration.ofSeconds(1));
+
+        assertNewSegmentIsDeleted();
+    }
+
+    @Test
+    void shardWithoutLeaderDoesNotStopTheTrimmingOfItsLastLeader() {
+        fixture.environment.await(node.shards.get(2).stepDown());
+        fixture.environment.runFor(Duration.ofMinutes(6));
+        fixture.environment.await(node.shards.get(HEALTHY_SHARD).takeOver(Long.MAX_VALUE));
+
+        assertNewSegmentIsDeleted();
+        fixture.environment.await(node.shards.get(2).takeOver(Long.MAX_VALUE));
+        Request read = Request.newBuilder()
+                .setDatabase(ShardFixture.DATABASE)
+                .setGetSnapshot(GetSnapshot.getDefaultInstance())
+                .build();
+        assertThat(fixture.environment
+                        .await(node.shards.get(2).executeAsLeader(read))
+                        .hasSnapshot())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Segments are deleted only below the first section that no checkpoint covers",
+            withExceptions = AssertionError.class)
+    void leaderTrimsWhileOneOfItsShardsCannotCheckpoint() {
+        node.connection.holdRequests("put shards/2/index/.*");
+        fixture.environment.runFor(Duration.ofMinutes(6));
+
+        assertNewSegmentIsDeleted();
+    }
+
+    private void assertNewSegmentIsDeleted() {
         List<String> earlierKeys = listKeys(StreamLayout.SLOT_PREFIX);
         execute(Request.newBuilder().setCommit(Commit.newBuilder().setMessage("later")));
         List<String> commitKeys = new ArrayList<>(listKeys(StreamLayout.SLOT_PREFIX));
