@@ -60,12 +60,16 @@ final class Checkpointer implements Sweeper.Checkpoints {
         recordRevision();
     }
 
-    /** S16: nothing waits for this write, and the next call of {@link #checkpointIfDue} repeats it after a failure. */
+    /** S16: only trimming waits for this write, and the next call of {@link #checkpointIfDue} repeats it after a failure. */
     private void recordRevision() {
         long revision = root.revision();
+        long checkpoint = root.getCheckpoint();
         if (recordedRevision < revision && revisionWrite.isDone()) {
-            revisionWrite =
-                    RevisionRecord.raiseRevision(epoch.getLog(), revision).thenRun(() -> recordedRevision = revision);
+            revisionWrite = RevisionRecord.raiseRevision(epoch.getLog(), revision)
+                    .thenRun(() -> {
+                        recordedRevision = revision;
+                        epoch.getWriter().recordCheckpoint(checkpoint);
+                    });
             revisionWrite.thenRun(this::recordRevision);
         }
     }
@@ -168,7 +172,6 @@ final class Checkpointer implements Sweeper.Checkpoints {
                 .swapRoot(root.withCheckpoint(position, slot, unsettledManifest), Priority.UNHEDGED)
                 .thenAccept(swapped -> {
                     root = swapped.orElseThrow(() -> epoch.end("another writer swapped the root"));
-                    epoch.getWriter().recordCheckpoint(position);
                     epoch.getListener().onRootSwapped(root);
                     recordRevision();
                 });

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** S16: an old copy of a mutable object does not roll a shard back. */
 final class OldCopyTest extends StreamTestBase {
-    private static final String ROOT_KEY = ShardLayout.getRootKey(0);
+    static final String ROOT_KEY = ShardLayout.getRootKey(0);
 
     @Test
     void rootFromBeforeTrimIsRefused() {
@@ -93,11 +93,11 @@ final class OldCopyTest extends StreamTestBase {
         assertThat(successor.commitBlock(0)).isEqualTo(2);
     }
 
-    private ByteBuffer readObject(String key) {
+    ByteBuffer readObject(String key) {
         return objects.get(key, ByteRange.all()).join().orElseThrow().bytes();
     }
 
-    private void replaceObject(String key, ByteBuffer bytes) {
+    void replaceObject(String key, ByteBuffer bytes) {
         objects.delete(List.of(key)).join();
         objects.putIfAbsent(key, bytes).join();
     }
