@@ -66,7 +66,7 @@ final class CommitTimes {
                 : searchVersions(view, name, low, version, isOld);
     }
 
-    /** Like {@link #findVersion}, by the shard clock. A version without a reading of that clock is as old as the shard. */
+    /** Like {@link #findVersion}, by the shard clock. A version without a reading of that clock matches any time. */
     static long findVersionByShardClock(IndexView view, String name, DatabaseEntry head, long shardTimeMillis) {
         return searchVersions(
                 view,

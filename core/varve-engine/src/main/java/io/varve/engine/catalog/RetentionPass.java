@@ -3,6 +3,7 @@ package io.varve.engine.catalog;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Longs;
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.ManifestHeader;
 import io.varve.engine.format.PolicyEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -73,8 +74,29 @@ public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
         }
         // The next leader would otherwise continue from the last write of an idle shard.
         ShardCounter.CLOCK.set(decision.getBatch(), decision.getShardTimeMillis());
-        return CommitTimes.findVersionByShardClock(
+        long version = CommitTimes.findVersionByShardClock(
                 decision.getView(), name, database, decision.getShardTimeMillis() - policy.getRetentionMs());
+        if (version <= Retention.getHorizon(database)) {
+            return version;
+        }
+        ManifestHeader header = Versions.readHeader(decision.getView(), name, version);
+        return header.getShardTimeMs() > 0 || measureMinAgeMillis(decision, database, header) >= policy.getRetentionMs()
+                ? version
+                : Retention.getHorizon(database);
+    }
+
+    /** A version without a shard time ages from its restore from a backup, or else from the first call that finds it. */
+    private static long measureMinAgeMillis(Decision decision, DatabaseEntry database, ManifestHeader header) {
+        long startMicros = decision.getShardTimeMicros();
+        if (database.hasCreationTimeUs() && header.getLogPosition() <= database.getImportPosition()) {
+            startMicros = database.getCreationTimeUs();
+        } else if (header.getLogPosition() < ShardCounter.AGE_REFERENCE_POSITION.get(decision.getView())) {
+            startMicros = ShardCounter.AGE_REFERENCE_TIME.get(decision.getView());
+        } else {
+            ShardCounter.AGE_REFERENCE_POSITION.set(decision.getBatch(), decision.getLogPosition());
+            ShardCounter.AGE_REFERENCE_TIME.set(decision.getBatch(), startMicros);
+        }
+        return TimeUnit.MICROSECONDS.toMillis(decision.getShardTimeMicros() - startMicros);
     }
 
     /** A database is due once in each period, at a phase that depends on its name, and after a change of its retention. */

@@ -28,7 +28,11 @@ public enum ShardCounter {
     /** The checkpoint of the last pass that repacked all earlier segments. */
     REPACKED_POSITION(16),
     /** The milliseconds for which the shard clock has stood still under a leader. */
-    STOPPED_TIME(40);
+    STOPPED_TIME(40),
+    /** A log position that was reached by {@link #AGE_REFERENCE_TIME}. It dates the versions that have no shard time (R15). */
+    AGE_REFERENCE_POSITION(61),
+    /** The shard clock including its stops, in microseconds. */
+    AGE_REFERENCE_TIME(62);
 
     private static final StateFamily<Counter> COUNTERS = new StateFamily<>(Family.SHARD, Counter.parser());
 
