@@ -20,4 +20,4 @@ objects, wall clock and modification times in both, so a rule that expires versi
 uptime. That is specific to Linux, and was not built. `WrongClockTest.policyCountsDowntimeIfStoreHasNoClock` is expected to fail.
 
 **Cost.** On `file://`, time in which no node runs does not count towards a retention, and each manifest has about 7 more bytes. A version that 0.3.0 wrote, or that a restore
-of one database copied, has no reading, and counts as being as old as its shard.
+of one database copied, has no reading, and [at first](bug-clock-ahead-expired-untimed-versions.md) counted as being as old as its shard.

@@ -24,5 +24,9 @@ Copying the stalled shard's sections elsewhere was rejected: that needs a swap o
 **Tests.** `StalledShardTest.erasureEndsWhileAnotherShardCannotCheckpoint` failed without the fix. `RedactionTest` searches all stores for the erased bytes, recovers the stalled shard, and detects three rule mutations.
 120 seeds of the simulation passed with a delay of zero in place of two minutes. Their redactions were not counted.
 
+On two real nodes with the default intervals, six of eight shards could not write their index, and a database of another was dropped. Its erasure completed in 238 and 247 s, in 244 s with a zonal log, and in 141 s without the fault.
+No object had its values afterwards. On 0.3.0 it was incomplete after 480 s. `fsck` of both releases passed, a backup was created, and after both nodes were killed, the other databases had every block.
+The load was 16 commits/s. Whether redaction keeps up with a busy stream was not measured.
+
 **Cost.** Only during such a stall: two reads and a write for each retained key, and a read by each other node with a waiting erasure. A segment gains one field.
 A process of 0.3.0 with an outdated root can report a redacted block as corrupt, or fail one takeover.
