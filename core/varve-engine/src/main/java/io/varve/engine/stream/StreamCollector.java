@@ -171,6 +171,8 @@ final class StreamCollector {
     }
 
     private CompletableFuture<Void> redactStream(SlotListing listing, List<DeletionWait> waits) {
+        // Some stores apply a late swap to a key that was deleted meanwhile.
+        watchedStreamIds.add(listing.getStreamId());
         BitSet shards = new BitSet();
         waits.forEach(wait -> shards.set(wait.shard()));
         long lastSlot = waits.stream()

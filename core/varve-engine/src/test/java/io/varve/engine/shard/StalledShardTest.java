@@ -12,6 +12,7 @@ import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.storage.ListPage;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,24 @@ class StalledShardTest {
     @Test
     void erasureEndsWhileAnotherShardCannotCheckpoint() {
         dropBesideStalledShard();
+
+        assertThat(isErasurePending()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only its footer tells which shards a segment holds", withExceptions = AssertionError.class)
+    void erasureEndsWhileAnotherShardRetainsADamagedSegment() {
+        fixture.environment.runFor(Duration.ofMinutes(3));
+        node.connection.holdRequests("put shards/2/index/.*");
+        fixture.environment.await(node.shards.get(2).stepDown());
+        for (String key : listKeys(StreamLayout.SLOT_PREFIX)) {
+            fixture.environment.await(node.connection.delete(List.of(key)));
+            fixture.environment.await(node.connection.putIfAbsent(key, ByteBuffer.allocate(100)));
+        }
+        execute(Request.newBuilder().setDropDatabase(DropDatabase.getDefaultInstance()));
+        fixture.environment.runFor(Duration.ofMinutes(6));
+        fixture.environment.await(node.shards.get(HEALTHY_SHARD).takeOver(Long.MAX_VALUE));
+        fixture.environment.runFor(Duration.ofMinutes(10));
 
         assertThat(isErasurePending()).isFalse();
     }

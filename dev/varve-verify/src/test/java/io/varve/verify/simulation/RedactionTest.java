@@ -72,6 +72,28 @@ final class RedactionTest extends StreamTestBase {
         assertErased();
     }
 
+    /** MinIO applies a swap to an absent key. */
+    @Test
+    void segmentThatALateSwapRecreatesIsDeleted() {
+        commitSharedSegment(first);
+        CompletableFuture<Void> redaction = reader.streams.awaitSegmentDeletion(ERASING_SHARD);
+        runSeconds(ERASURE_SECONDS);
+        assertThat(redaction).isCompleted();
+        String key = findKeys(objects, RETAINED_VALUE).get(0);
+        StoredObject segment = objects.get(key, ByteRange.all()).join().orElseThrow();
+        first.process.kill();
+        second.takeOver(STALLED_SHARD);
+        second.takeOver(ERASING_SHARD);
+        runSeconds(10);
+        assertThat(listSegmentKeys()).doesNotContain(key);
+        second.process.kill();
+
+        objects.putIfAbsent(key, segment.bytes()).join();
+        runSeconds(60);
+
+        assertThat(listSegmentKeys()).doesNotContain(key);
+    }
+
     @Test
     void readerWithEarlierRootDoesNotOmitRedactedSections() {
         commitSharedSegment(first);
