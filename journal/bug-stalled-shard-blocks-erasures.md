@@ -28,5 +28,8 @@ On two real nodes with the default intervals, six of eight shards could not writ
 No object had its values afterwards. On 0.3.0 it was incomplete after 480 s. `fsck` of both releases passed, a backup was created, and after both nodes were killed, the other databases had every block.
 The load was 16 commits/s. Whether redaction keeps up with a busy stream was not measured.
 
+**Review.** MinIO applies a swap to an absent key, so a late one can recreate a deleted segment. The redacting node now keeps sweeping that stream (`segmentThatALateSwapRecreatesIsDeleted`, which fails without that).
+A retained segment with a damaged footer still stops every erasure, because nothing else tells whose bytes it holds. `StalledShardTest.erasureEndsWhileAnotherShardRetainsADamagedSegment` is expected to fail.
+
 **Cost.** Only during such a stall: two reads and a write for each retained key, and a read by each other node with a waiting erasure. A segment gains one field.
 A process of 0.3.0 with an outdated root can report a redacted block as corrupt, or fail one takeover.
