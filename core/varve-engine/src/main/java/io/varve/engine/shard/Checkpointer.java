@@ -40,6 +40,9 @@ final class Checkpointer implements Sweeper.Checkpoints {
     private boolean isRequested;
     private CompletableFuture<Void> lastAttempt = CompletableFuture.completedFuture(null);
 
+    /** A failed checkpoint can leave its memory table frozen, so no other may follow it. */
+    private boolean hasFailed;
+
     private long recordedRevision;
     private CompletableFuture<Void> revisionWrite = CompletableFuture.completedFuture(null);
 
@@ -123,7 +126,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
                     epoch.getPacker().expediteInheritedPacks();
                     return epoch.getPacker().settleInheritedPacks();
                 })
-                .thenCompose(ignored -> writeCheckpoint());
+                .thenCompose(ignored -> hasFailed ? lastAttempt : writeCheckpoint());
     }
 
     private CompletableFuture<Void> writeCheckpoint() {
@@ -144,6 +147,7 @@ final class Checkpointer implements Sweeper.Checkpoints {
                 .thenCompose(ignored -> publishCheckpoint(position, slot))
                 .thenRun(() -> published.complete(root))
                 .exceptionally(error -> {
+                    hasFailed = true;
                     epoch.end("the checkpoint failed: " + Futures.unwrapCause(error));
                     return null;
                 });
