@@ -1,5 +1,7 @@
 package io.varve.storage;
 
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** An adapter that can tell its store from a copy of all its objects. */
@@ -9,6 +11,17 @@ public interface FingerprintedStore {
      * object {@code key}, which must exist, is not written. It is empty if the store has none.
      */
     CompletableFuture<String> readFingerprint(String key);
+
+    /** Returns when the object {@code key}, which must exist, was last written or copied into this store, if that is known. */
+    default CompletableFuture<Optional<Instant>> readWriteTime(String key) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    static CompletableFuture<Optional<Instant>> readWriteTime(ObjectStore store, String key) {
+        return store instanceof FingerprintedStore source
+                ? source.readWriteTime(key)
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
 
     static CompletableFuture<String> readFingerprint(ObjectStore store, String key) {
         return store instanceof FingerprintedStore source

@@ -1,6 +1,7 @@
 package io.varve.storage;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -256,6 +257,11 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     @Override
     public CompletableFuture<String> readFingerprint(String key) {
         return FingerprintedStore.readFingerprint(servers.get(getPartitionIndex(key, servers.size())), key);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Instant>> readWriteTime(String key) {
+        return FingerprintedStore.readWriteTime(servers.get(getPartitionIndex(key, servers.size())), key);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.varve.storage.StoreKeys;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -142,12 +143,17 @@ final class S3ObjectStore implements InspectableStore, ConnectionAffinity, Finge
 
     @Override
     public CompletableFuture<String> readFingerprint(String key) {
+        return readWriteTime(key).thenApply(time -> time.map(Instant::toString).orElse(""));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Instant>> readWriteTime(String key) {
         return describeFailure("get", key, fetchRange(key, ByteRange.all()).thenApply(response -> {
             if (S3Responses.parseGet(response, ByteRange.all()).isEmpty()) {
                 throw new StorageException("the object does not exist", null);
             }
             Date modified = DateFormatter.parseHttpDate(response.headers().get(HttpHeaderNames.LAST_MODIFIED, ""));
-            return modified == null ? "" : modified.toInstant().toString();
+            return Optional.ofNullable(modified).map(Date::toInstant);
         }));
     }
 

@@ -12,7 +12,10 @@ import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,7 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
     private static final int MAX_QUEUED_OPERATIONS = 16_384;
     private static final int TIMEOUT_SECONDS = 60;
 
+    private final Path root;
     private final RootIdentity identity;
     private final ObjectFiles files;
     private final DirectoryLister lister;
@@ -35,7 +39,7 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
 
     /** Opens the store in {@code directory}, which the first write creates. */
     public FilesystemObjectStore(Path directory) {
-        Path root = directory.toAbsolutePath();
+        root = directory.toAbsolutePath();
         identity = new RootIdentity(root);
         files = new ObjectFiles(root, identity);
         lister = new DirectoryLister(root);
@@ -92,6 +96,15 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
     @Override
     public CompletableFuture<String> readFingerprint(String key) {
         return submitOperation("read of the inode numbers", identity::readFingerprint);
+    }
+
+    /** A tool can keep a file's modification time, but not its change time. */
+    @Override
+    public CompletableFuture<Optional<Instant>> readWriteTime(String key) {
+        StoreKeys.checkKey(key);
+        return submitOperation(
+                "read of the change time of " + key,
+                () -> Optional.of(((FileTime) Files.getAttribute(root.resolve(key), "unix:ctime")).toInstant()));
     }
 
     @Override

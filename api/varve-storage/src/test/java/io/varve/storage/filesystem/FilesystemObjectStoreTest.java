@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.storage.ByteRange;
+import io.varve.storage.FingerprintedStore;
 import io.varve.storage.Listings;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
@@ -16,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +47,18 @@ class FilesystemObjectStoreTest {
         WriteResult result = store.putIfAbsent(key, ByteBuffer.allocate(1)).join();
         assertThat(result).isInstanceOf(WriteResult.Applied.class);
         return ((WriteResult.Applied) result).token();
+    }
+
+    @Test
+    void writeTimeIgnoresAPreservedModificationTime() throws IOException {
+        createObject("cluster");
+        Path file = directory.resolve("cluster");
+        Instant creationTime = Files.getLastModifiedTime(file).toInstant();
+
+        Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
+
+        assertThat(FingerprintedStore.readWriteTime(store, "cluster").join().orElseThrow())
+                .isAfterOrEqualTo(creationTime);
     }
 
     @Test

@@ -18,6 +18,8 @@ import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ObjectStore;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -25,6 +27,9 @@ import java.util.concurrent.TimeUnit;
 public final class Backup {
     private static final int MAX_FINGERPRINT_ATTEMPT_COUNT = 10;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** {@code creationTime} is when the store received its {@code cluster} object. */
+    record Source(String location, Optional<Instant> creationTime) {}
 
     private Backup() {}
 
@@ -63,14 +68,15 @@ public final class Backup {
                                             transfer.source().getEventLoop(),
                                             MAX_FINGERPRINT_ATTEMPT_COUNT)
                                     .thenComposeAsync(
-                                            location -> runBackup(
+                                            origin -> runBackup(
                                                     transfer,
                                                     BackupFooter.newBuilder()
                                                             .setDatabase(database)
-                                                            .setSourceLocation(location)
+                                                            .setSourceLocation(origin.location())
                                                             .setStartTimeMs(startTimeMillis)
                                                             .setShardCount(identity.shardCount())
                                                             .build(),
+                                                    origin,
                                                     adoptsBackup),
                                             transfer.source().getEventLoop()));
                 })
@@ -78,11 +84,12 @@ public final class Backup {
     }
 
     /** Omits the query of {@code uri}, whose settings and endpoint differ between the hosts that reach one store. */
-    private static CompletableFuture<String> describeLocation(
+    private static CompletableFuture<Source> describeLocation(
             ObjectStore source, String uri, EventLoop eventLoop, int attemptCount) {
         return FingerprintedStore.readFingerprint(source, ClusterIdentity.KEY)
                 .thenApply(fingerprint -> StoreLocation.resolveUri(uri).replaceFirst("/?(\\?.*)?$", "")
                         + (fingerprint.isEmpty() ? "" : " (" + fingerprint + ")"))
+                .thenCombine(FingerprintedStore.readWriteTime(source, ClusterIdentity.KEY), Source::new)
                 .exceptionallyComposeAsync(
                         error -> attemptCount > 1
                                 ? describeLocation(source, uri, eventLoop, attemptCount - 1)
@@ -91,7 +98,7 @@ public final class Backup {
     }
 
     private static CompletableFuture<BackupFooter> runBackup(
-            Transfer transfer, BackupFooter description, boolean adoptsBackup) {
+            Transfer transfer, BackupFooter description, Source source, boolean adoptsBackup) {
         Streams streams = new Streams(transfer.source(), StreamOptions.READ_ONLY, new StoredRoots());
         String database = description.getDatabase();
         // A misspelled name must not claim the destination.
@@ -104,8 +111,7 @@ public final class Backup {
                                 transfer.cache())
                         .readLatest(view -> Databases.getDatabase(view, database));
         return nameCheck
-                .thenCompose(ignored ->
-                        BackupHead.beginRun(transfer, database, description.getSourceLocation(), adoptsBackup))
+                .thenCompose(ignored -> BackupHead.beginRun(transfer, database, source, adoptsBackup))
                 .thenCompose(head -> {
                     BackupFooter.Builder next = head.footer().toBuilder().mergeFrom(description);
                     next.setStartTimeMs(next.getStartTimeMs() - measureClockLeadMillis(transfer.destination()));

@@ -45,12 +45,12 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
 
     /** Takes the next run number, after which no earlier run can publish. {@code database} is empty for the cluster. */
     static CompletableFuture<BackupHead> beginRun(
-            Transfer transfer, String database, String sourceLocation, boolean adoptsBackup) {
+            Transfer transfer, String database, Backup.Source source, boolean adoptsBackup) {
         StoreClient store = transfer.destination();
         return readHead(store.getStore(), store.getEnvironment(), KEY).thenCompose(previous -> {
             BackupFooter.Builder next = previous.map(head -> head.footer.toBuilder())
                     .orElseGet(() ->
-                            BackupFooter.newBuilder().setDatabase(database).setSourceLocation(sourceLocation));
+                            BackupFooter.newBuilder().setDatabase(database).setSourceLocation(source.location()));
             next.setStartedRun(next.getStartedRun() + 1)
                     .setNonce(store.getEnvironment().getRandom().nextLong());
             if (previous.isEmpty()) {
@@ -64,19 +64,31 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     next.getDatabase().equals(database),
                     "The destination holds a backup of %s; use another URI",
                     next.getDatabase().isEmpty() ? "the whole cluster" : "database '" + next.getDatabase() + "'");
-            checkState(
-                    adoptsBackup
-                            || next.getSourceLocation().isEmpty()
-                            || next.getSourceLocation().equals(sourceLocation),
-                    "The destination holds a backup of '%s', which is another copy of this cluster's store '%s'; use another URI, or pass --adopt if you have moved the store",
-                    next.getSourceLocation(),
-                    sourceLocation);
+            if (!adoptsBackup && !next.getSourceLocation().equals(source.location())) {
+                checkUnrecordedSource(previous.get().footer, source);
+            }
             return store.readObject(ClusterIdentity.KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
                     .thenCompose(identity -> {
                         checkNoCluster(identity.isPresent(), ClusterIdentity.KEY);
                         return writeHead(transfer, previous.get().token, next.build());
                     });
         });
+    }
+
+    /** Releases before 0.4.0 recorded no location. A store that was copied after their backup is not its source. */
+    private static void checkUnrecordedSource(BackupFooter backup, Backup.Source source) {
+        checkState(
+                backup.getSourceLocation().isEmpty(),
+                "The destination holds a backup of '%s', which is another copy of this cluster's store '%s'; use another URI, or pass --adopt if you have moved the store",
+                backup.getSourceLocation(),
+                source.location());
+        checkState(
+                backup.getPublishedRun() == 0
+                        || source.creationTime()
+                                .filter(time -> time.toEpochMilli() <= backup.getStartTimeMs())
+                                .isPresent(),
+                "The destination holds a backup of an earlier release, and the store '%s' may be a later copy of its source; use another URI, or pass --adopt if it is no copy",
+                source.location());
     }
 
     /** A run would delete the objects of that cluster, whose names it cannot tell from its own. */

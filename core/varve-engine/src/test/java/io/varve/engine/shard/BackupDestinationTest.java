@@ -22,10 +22,13 @@ import io.varve.storage.ForwardingObjectStore;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.Testbed;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a backup may reuse, replace and delete in its destination. */
 class BackupDestinationTest extends BackupTestBase {
+    private final Map<String, Instant> creationTimesByUri = new HashMap<>();
+
     @ParameterizedTest
     @ValueSource(strings = {"/data/", "/pack/", "/index/"})
     void failsInsteadOfReusingADamagedObject(String directory) {
@@ -148,6 +153,21 @@ class BackupDestinationTest extends BackupTestBase {
                 .hasMessageContaining("another copy");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", DATABASE})
+    void laterCopyDoesNotReplaceABackupWithoutLocation(String scope) {
+        creationTimesByUri.put("s3://production", Instant.ofEpochMilli(fixture.environment.currentTimeMillis()));
+        fixture.environment.runFor(Duration.ofSeconds(5));
+        createBackup(scope);
+        creationTimesByUri.put("s3://rehearsal", Instant.ofEpochMilli(fixture.environment.currentTimeMillis()));
+
+        for (String uri : List.of("s3://rehearsal", "azure://undated")) {
+            assertThatThrownBy(() -> backUpFrom(uri, "tuesday", scope, /* adoptsBackup= */ false))
+                    .hasMessageContaining("later copy");
+        }
+        backUpFrom("s3://production", "monday", scope, /* adoptsBackup= */ false);
+    }
+
     private void backUpFrom(String uri, String fingerprint, String scope, boolean adoptsBackup) {
         final class Source extends ForwardingObjectStore implements FingerprintedStore {
             Source() {
@@ -157,6 +177,11 @@ class BackupDestinationTest extends BackupTestBase {
             @Override
             public CompletableFuture<String> readFingerprint(String key) {
                 return CompletableFuture.completedFuture(fingerprint);
+            }
+
+            @Override
+            public CompletableFuture<Optional<Instant>> readWriteTime(String key) {
+                return CompletableFuture.completedFuture(Optional.ofNullable(creationTimesByUri.get(uri)));
             }
         }
         fixture.environment.await(Backup.createBackup(
