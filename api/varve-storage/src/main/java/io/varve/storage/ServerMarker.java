@@ -75,9 +75,14 @@ final class ServerMarker {
         }
         CompletableFuture<Boolean> isPresent;
         if (key.equals(slowKey)) {
-            isPresent = connection.list(prefix, null).thenApply(page -> containsKey(page, key));
+            isPresent = connection
+                    .list(prefix, null)
+                    .handle((page, failure) -> failure == null && containsKey(page, key))
+                    // A failed listing, or the first page of a longer one, proves no absence.
+                    .thenCompose(isListed ->
+                            isListed ? CompletableFuture.completedFuture(true) : readMarker(connection, key));
         } else {
-            isPresent = connection.get(key, ByteRange.all()).thenApply(stored -> stored.isPresent());
+            isPresent = readMarker(connection, key);
             addRead(new PendingRead(key, !connection.equals(server), isPresent));
         }
         return isPresent.thenCompose(isFound -> {
@@ -206,6 +211,10 @@ final class ServerMarker {
         if (!read.needsOwnConnection() && (isListed || !read.key().equals(currentKey))) {
             read.isPresent().complete(isListed);
         }
+    }
+
+    private static CompletableFuture<Boolean> readMarker(ObjectStore connection, String key) {
+        return connection.get(key, ByteRange.all()).thenApply(stored -> stored.isPresent());
     }
 
     private static boolean containsKey(ListPage page, String key) {

@@ -13,6 +13,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R30: a gateway sends a node's requests to another server, without a pause or a new connection. */
@@ -116,6 +118,18 @@ class SwitchedServerTest {
         assertThat(createObject("log/0")).isInstanceOf(WriteResult.Applied.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void formerlySlowMarkerIsReadIfItsListingFailsOrIsIncomplete(boolean failsListing) {
+        slowMarkerKeyStallsNoWrite();
+        gateway.holdsMarkerReads = false;
+        gateway.listingReply = failsListing
+                ? CompletableFuture.failedFuture(new StorageException("status 500", null))
+                : CompletableFuture.completedFuture(new ListPage(List.of(), "next"));
+
+        assertThat(createObject("log/1")).isInstanceOf(WriteResult.Applied.class);
+    }
+
     @Test
     void closeDeletesMarker() {
         store.close();
@@ -135,6 +149,7 @@ class SwitchedServerTest {
         volatile ObjectStore leasedConnection = this;
         volatile boolean losesWriteReplies;
         volatile boolean holdsMarkerReads;
+        volatile @Nullable CompletableFuture<ListPage> listingReply;
 
         Gateway(ObjectStore server) {
             this.server = server;
@@ -159,7 +174,7 @@ class SwitchedServerTest {
 
         @Override
         public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
-            return server.list(prefix, continuation);
+            return Optional.ofNullable(listingReply).orElseGet(() -> server.list(prefix, continuation));
         }
 
         @Override
