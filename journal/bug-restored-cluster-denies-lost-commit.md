@@ -18,6 +18,8 @@ Neither an id nor a log position names its cluster.
 cluster has the same state for both. So either the source refuses the first, or `resolve` never cancels the second. The refusal was built, for ids over five minutes ahead of all the leader's clocks.
 It stops every commit of such a client, and failed eight cases of `WrongClockTest`, `ClusterBackupTest` and `DatabaseBackupTest`, so it was removed. The other choice takes the final answer from every
 restored database for good. "Cancelled" is true of the restored data: the commit is absent, and will not apply.
+A longer window W only moves the limit: an id with a lead above W is still denied, and for W after each restore no request that never arrived can be cancelled.
+The leads in the backup's ledger give no bound either, because a clock can jump after the backup.
 
 For one ledger retention after a restore, a keyed request without an id passes no fence, and its error asks for an id. The first version accepted the fence's own position, which a position of the source can equal. Tagging positions with the cluster would spare the id, but released nodes compare them as numbers.
 

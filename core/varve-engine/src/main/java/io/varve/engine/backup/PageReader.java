@@ -2,7 +2,6 @@ package io.varve.engine.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.varve.engine.catalog.DatabaseExport;
@@ -34,7 +33,7 @@ final class PageReader {
     private final ShardImage image;
     private final String database;
     private final long backupTimeMillis;
-    private BackupPage.@Nullable Entry lastEntry;
+    private DatabaseExport.Step entryStep = DatabaseExport.Step.INITIAL;
     private LedgerExport.Step ledgerStep = LedgerExport.Step.INITIAL;
     private @Nullable Long minIssueTimeMillis;
 
@@ -66,12 +65,22 @@ final class PageReader {
     }
 
     private CompletableFuture<BackupPage> readNextPage() {
-        return image.index
-                .read(view -> DatabaseExport.readPage(view, database, lastEntry))
-                .thenCompose(page -> {
-                    lastEntry = Iterables.getLast(page.getEntriesList(), lastEntry);
-                    return image.index.read(view -> DatabaseExport.redactDroppedKeys(view, database, page));
-                })
+        BackupPage.Builder entries = BackupPage.newBuilder();
+        return Futures.repeatWhile(
+                        () -> entryStep.isLast()
+                                ? completedFuture(false)
+                                : image.index
+                                        .read(view -> DatabaseExport.readStep(view, database, entryStep))
+                                        .thenApply(step -> {
+                                            entryStep = step;
+                                            return !step.isPageComplete()
+                                                    || entries.mergeFrom(step.page())
+                                                                    .getEntriesCount()
+                                                            == 0;
+                                        }),
+                        image.store.getEventLoop())
+                .thenCompose(ignored ->
+                        image.index.read(view -> DatabaseExport.redactDroppedKeys(view, database, entries.build())))
                 .thenCompose(page -> page.getEntriesCount() > 0 || ledgerStep.nextKey() == null
                         ? completedFuture(page)
                         : readIdPage());

@@ -36,6 +36,7 @@ public final class DatabaseExport {
     private static final double PAGE_UNCOMPRESSED_BYTES = 128 << 20;
     private static final double MAX_PAGE_WEIGHT = 3;
 
+    private static final int MAX_STEP_BYTES = 256 << 10;
     private static final int SAMPLED_DATABASE_COUNT = 1000;
 
     /** A caller's key has no control character. */
@@ -43,6 +44,16 @@ public final class DatabaseExport {
 
     /** Release 0.3.0 would import a hashed key and never find it. It refuses this index. */
     private static final int HASHED_KEY_FAMILY_INDEX = 100;
+
+    /** The state of a scan. {@code lastKey} is empty at the start of a family. A complete page may be empty. */
+    public record Step(
+            BackupPage page, double pageWeight, boolean isPageComplete, int familyIndex, ByteString lastKey) {
+        public static final Step INITIAL = new Step(BackupPage.getDefaultInstance(), 0, true, 0, ByteString.EMPTY);
+
+        public boolean isLast() {
+            return familyIndex == FAMILIES.size();
+        }
+    }
 
     private DatabaseExport() {}
 
@@ -65,46 +76,50 @@ public final class DatabaseExport {
     }
 
     /**
-     * Returns the page after the entry {@code previous}, or the first. It is empty at the end. The hash of a key decides whether
-     * a page ends there, so a change leaves the pages elsewhere in the family as they were.
+     * Continues the scan after {@code previous}. The hash of a key decides whether a page ends there, so a change leaves the pages
+     * elsewhere in the family as they were. A page takes several steps if it omits many entries.
      */
-    public static BackupPage readPage(IndexView view, String name, BackupPage.@Nullable Entry previous) {
+    public static Step readStep(IndexView view, String name, Step previous) {
         long firstVersion = getFirstVersion(view, name);
         byte[] databaseKey = Keys.encode(name);
-        BackupPage.Builder page = BackupPage.newBuilder();
-        byte[] startKey = previous == null ? databaseKey : Keys.append(encodeKey(name, previous), "");
-        for (int index = previous == null ? 0 : previous.getFamilyIndex();
-                index < FAMILIES.size() && page.getEntriesCount() == 0;
-                index++) {
-            Cursor cursor = view.scan(FAMILIES.get(index), startKey, Keys.getPrefixEnd(databaseKey));
-            startKey = databaseKey;
-            for (double pageWeight = 0; pageWeight < MAX_PAGE_WEIGHT && cursor.next(); ) {
-                byte[] key = cursor.getKey();
-                ByteString value = exportValue(view, FAMILIES.get(index), key, cursor.getValue());
-                if (value == null) {
-                    continue;
-                }
+        BackupPage.Builder page = previous.isPageComplete ? BackupPage.newBuilder() : previous.page.toBuilder();
+        double pageWeight = previous.isPageComplete ? 0 : previous.pageWeight;
+        Family family = FAMILIES.get(previous.familyIndex);
+        byte[] startKey = previous.lastKey.isEmpty() ? databaseKey : Keys.append(previous.lastKey.toByteArray(), "");
+        Cursor cursor = view.scan(family, startKey, Keys.getPrefixEnd(databaseKey));
+        long scannedBytes = 0;
+        while (cursor.next()) {
+            byte[] key = cursor.getKey();
+            scannedBytes += key.length + cursor.getValue().size();
+            ByteString value = exportValue(view, family, key, cursor.getValue());
+            boolean isPageComplete = false;
+            if (value != null
+                    && !isOfPredecessor(view, name, family, getWrittenVersion(family, key, value), firstVersion)) {
                 BackupPage.Entry entry = BackupPage.Entry.newBuilder()
-                        .setFamilyIndex(index)
+                        .setFamilyIndex(previous.familyIndex)
                         .setKeySuffix(ByteString.copyFrom(key).substring(databaseKey.length))
                         .setValue(value)
                         .build();
-                long version = getWrittenVersion(FAMILIES.get(index), key, value);
-                if (FAMILIES.get(index) == Family.IDEMPOTENCY_KEYS
-                        ? DatabaseLineage.findLossPosition(view, name, version).isPresent()
-                        : version < firstVersion) {
-                    // This belongs to a dropped database of the same name.
-                    continue;
-                }
                 page.addEntries(entry);
                 double weight = computeWeight(entry);
-                if ((Hashing.xxh3_64().hashBytesToLong(key) >>> 32) < weight * 0x1p32) {
-                    break;
-                }
                 pageWeight += weight;
+                isPageComplete = (Hashing.xxh3_64().hashBytesToLong(key) >>> 32) < weight * 0x1p32
+                        || pageWeight >= MAX_PAGE_WEIGHT;
+            }
+            if (isPageComplete || scannedBytes >= MAX_STEP_BYTES) {
+                return new Step(
+                        page.build(), pageWeight, isPageComplete, previous.familyIndex, ByteString.copyFrom(key));
             }
         }
-        return page.build();
+        return new Step(page.build(), pageWeight, true, previous.familyIndex + 1, ByteString.EMPTY);
+    }
+
+    /** Returns whether an entry of {@code version} belongs to a dropped database of the same name, and is omitted. */
+    private static boolean isOfPredecessor(
+            IndexView view, String name, Family family, long version, long firstVersion) {
+        return family == Family.IDEMPOTENCY_KEYS
+                ? DatabaseLineage.findLossPosition(view, name, version).isPresent()
+                : version < firstVersion;
     }
 
     /** Keys outlive a drop, so those of a dropped database must still not apply again. Only their hashes and versions are kept. */

@@ -17,9 +17,13 @@ import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.DatabaseRestore;
 import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.format.BackupPage;
+import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.index.Family;
+import io.varve.engine.index.Index;
+import io.varve.engine.index.WriteBatch;
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.state.Keys;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.CreateTag;
@@ -35,6 +39,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -167,6 +172,58 @@ class RestoreIntegrityTest extends BackupTestBase {
 
         assertThat(readObjects(backupTestbed).values())
                 .noneMatch(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("secret"));
+    }
+
+    @Test
+    void exportSkipsALargePredecessorInBoundedSteps() {
+        commitLargeMessages();
+        Index index = fixture.openIndex(fixture.readRoot());
+        WriteBatch recreation = new WriteBatch();
+        recreation.put(
+                Family.DATABASES,
+                Keys.encode(DATABASE),
+                DatabaseEntry.newBuilder()
+                        .setFirstVersion(1000)
+                        .setVersion(1000)
+                        .build()
+                        .toByteArray());
+        index.applyBatch(recreation);
+
+        long totalBytes = 0;
+        for (DatabaseExport.Step step = DatabaseExport.Step.INITIAL; !step.isLast(); ) {
+            DatabaseExport.Step previous = step;
+            Map.Entry<DatabaseExport.Step, Long> result = fixture.environment.await(index.read(
+                    view -> Map.entry(DatabaseExport.readStep(view, DATABASE, previous), view.getAccessedBytes())));
+            assertThat(result.getValue()).isLessThan(512 << 10);
+            totalBytes += result.getValue();
+            step = result.getKey();
+        }
+        assertThat(totalBytes).isGreaterThan(1 << 20);
+    }
+
+    @Test
+    void successorOfALargeDatabaseIsRestoredWhole() {
+        commitLargeMessages();
+        leader.execute(fixture.newRequest().setDropDatabase(DropDatabase.getDefaultInstance()));
+        leader.execute(fixture.newRequest().setCreateDatabase(CreateDatabase.getDefaultInstance()));
+        long version =
+                leader.execute(fixture.newCommit("successor")).getReceipt().getVersion();
+        leader.connection.holdRequests(".*");
+        createBackup(DATABASE);
+        leader.connection.releaseRequests();
+
+        restoreDatabase("copy", Integer.MAX_VALUE);
+
+        assertThat(leader.readTable("copy", version)).containsExactly("successor");
+    }
+
+    private void commitLargeMessages() {
+        for (int count = 0; count < 300; count++) {
+            Request.Builder commit = fixture.newCommit("predecessor");
+            commit.getCommitBuilder().setMessage("m".repeat(4000));
+            leader.execute(commit);
+        }
+        fixture.environment.runFor(Duration.ofSeconds(5));
     }
 
     /** Returns the key of a pack whose first block is of the database, and whose second is of a neighbor. */
