@@ -38,7 +38,7 @@ tools:
 # The two environments share a package cache.
 python-tools: tools
 	$(RUN) 'test -x $(PYTHON_TOOLS)/bin/pytest || $(CREATE_ENVIRONMENT) $(PYTHON_TOOLS) python=3.11 pip setuptools pytest=9 mypy=2.3 \
-	    types-protobuf grpcio=1.71 grpcio-tools=1.71 protobuf=5.29 pyarrow=20 python-duckdb=1.5 python-xxhash pandas=3 polars=1'
+	    types-protobuf grpcio=1.71 grpcio-tools=1.71 protobuf=5.29 pyarrow=20 python-duckdb=1.5 python-xxhash pandas=3 polars=1 anyio=4'
 
 previous-releases:
 	$(RUN) 'for version in 0.1.0 0.2.0 0.3.0; do .ci/build-previous-release $$version; done'

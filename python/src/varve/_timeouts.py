@@ -11,6 +11,8 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+_TIMEOUT_MODULES = ("asyncio.timeouts", "anyio._backends._asyncio")
+
 ErrorFinder = Callable[[], BaseException | None]
 """Returns the mutation's uncertain-outcome error, or None if the mutation had no effect."""
 
@@ -28,7 +30,7 @@ class _Interruption(NamedTuple):
 
 
 class _TimeoutGuard:
-    """Replaces `Task.uncancel`, which `asyncio.timeout` calls before it raises `TimeoutError`."""
+    """Replaces `Task.uncancel`, which a timeout of asyncio or AnyIO calls before it raises `TimeoutError`."""
 
     def __init__(self, task: asyncio.Task[Any]) -> None:
         self.interruptions: list[_Interruption] = []
@@ -36,7 +38,7 @@ class _TimeoutGuard:
 
     def __call__(self) -> int:
         cancel_count, exception = self._uncancel(), sys.exception()
-        if sys._getframe(1).f_globals["__name__"] != "asyncio.timeouts" or cancel_count > 0:
+        if sys._getframe(1).f_globals["__name__"] not in _TIMEOUT_MODULES or cancel_count > 0:
             return cancel_count
         interruptions, self.interruptions = self.interruptions, []
         for interruption in interruptions if isinstance(exception, asyncio.CancelledError) else ():
