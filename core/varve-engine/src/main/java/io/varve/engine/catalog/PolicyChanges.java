@@ -33,7 +33,7 @@ final class PolicyChanges {
         SettingChange record = SettingChange.newBuilder()
                 .setLogPosition(decision.getLogPosition())
                 .setShardTimeUs(decision.getShardTimeMicros())
-                .setLeaderTimeMs(decision.getWallTime().millis())
+                .setLeaderTimeMs(decision.getWallTime().getMaxMillis())
                 .setTimeMs(Math.min(decision.getWallTime().millis(), Removals.getStartMillis(request)))
                 .build();
         for (FieldDescriptor setting : PolicySettings.getDescriptor().getFields()) {

@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import com.google.common.primitives.Longs;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.ManifestHeader;
 import io.varve.engine.index.IndexView;
@@ -29,6 +30,11 @@ public final class Removals {
         }
         ManifestHeader creation = Versions.readHeader(decision.getView(), name, database.getFirstVersion());
         long creationMillis = Math.max(creation.getCommitTimeMs(), database.getImportTimeMs());
+        // An upper bound by every clock. A restore records only one reading.
+        long maxCreationMillis = Longs.max(
+                creation.getCommitTimeMs() + WallTime.TOLERANCE_MILLIS,
+                creation.getMaxCommitTimeMs(),
+                database.getImportTimeMs() + WallTime.MAX_SKEW.toMillis());
         if (precedesCreation(
                         decision,
                         request,
@@ -40,7 +46,7 @@ public final class Removals {
                                 decision.getShardTimeMicros(),
                                 database.getCreationTimeUs(),
                                 creationMillis,
-                                creationMillis))) {
+                                maxCreationMillis))) {
             throw newConflict(request, database, "it");
         }
     }
@@ -85,7 +91,7 @@ public final class Removals {
     /**
      * Returns whether the call of {@code request} began before the decision at the shard time {@code decisionMicros}. A slow
      * reply or a change of leader makes run_start too early, so one time of day must agree: the caller's with {@code
-     * callerMillis}, or the leader's with {@code leaderMillis}.
+     * callerMillis}, or the leader's lower bound with the upper bound {@code leaderMillis}.
      */
     static boolean hasLatePosition(
             Request request, long nowMicros, long decisionMicros, long callerMillis, long leaderMillis) {

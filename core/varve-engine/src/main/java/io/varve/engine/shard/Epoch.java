@@ -19,6 +19,7 @@ import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateMachine;
 import io.varve.engine.stream.StreamChannel;
 import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.v1.LogStatus;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -209,6 +210,15 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             seals.forEach(seal -> LogRetention.recordSeal(batch, seal, savedClockMillis));
             applyBatch(batch, savedClockMillis, StreamChannel.InlineBlocks.NONE);
         }
+    }
+
+    /** Returns the durable position and the clock readings from which a call computes its start. Any thread may call this. */
+    LogStatus.Builder describeLog() {
+        LogStatus.Builder status = LogStatus.newBuilder()
+                .setLogPosition(writer.getDurablePosition())
+                .setShardTimeUs(clock.getUptimeMicros());
+        wallClock.readMinMillis().ifPresent(status::setTimeMs);
+        return status;
     }
 
     void saveClock() {

@@ -325,12 +325,9 @@ final class Leader {
     }
 
     private Response describeLog(IndexView view, GetLogPosition request) {
-        LogStatus.Builder status = LogStatus.newBuilder()
-                .setLogPosition(epoch.getWriter().getDurablePosition())
-                .setUploadGeneration(request.getForUpload() ? uploadGenerations.acquireGeneration(view) : 0);
-        if (!request.getForUpload()) {
-            status.setShardTimeUs(epoch.getClock().getUptimeMicros())
-                    .setTimeMs(epoch.getEnvironment().currentTimeMillis());
+        LogStatus.Builder status = epoch.describeLog();
+        if (request.getForUpload()) {
+            status.clearShardTimeUs().clearTimeMs().setUploadGeneration(uploadGenerations.acquireGeneration(view));
         }
         return Response.newBuilder().setLogStatus(status).build();
     }

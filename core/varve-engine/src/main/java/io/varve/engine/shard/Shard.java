@@ -18,7 +18,6 @@ import io.varve.engine.stream.StreamWriter;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
@@ -85,10 +84,7 @@ public final class Shard {
             Leader leader = state.leader();
             if (leader != null) {
                 return CompletableFuture.completedFuture(Response.newBuilder()
-                        .setLogStatus(LogStatus.newBuilder()
-                                .setLogPosition(leader.getEpoch().getWriter().getDurablePosition())
-                                .setShardTimeUs(leader.getEpoch().getClock().getUptimeMicros())
-                                .setTimeMs(leader.getEpoch().getEnvironment().currentTimeMillis()))
+                        .setLogStatus(leader.getEpoch().describeLog())
                         .build());
             }
         }

@@ -43,6 +43,14 @@ final class WallClock {
                 : compareWithStore(offset, monotonicMillis, nodeMillis, clientMillis);
     }
 
+    /** Returns a lower bound of the true time, which needs the store's clock. Any thread may call this. */
+    OptionalLong readMinMillis() {
+        StoreClock.Offset offset = storeClock.getOffset();
+        return offset == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(Math.min(environment.currentTimeMillis(), getMonotonicMillis() + offset.minMillis()));
+    }
+
     private WallTime compareWithStore(
             StoreClock.Offset offset, long monotonicMillis, long nodeMillis, OptionalLong clientMillis) {
         long minStoreMillis = monotonicMillis + offset.minMillis();

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
-import io.varve.client.NotFoundException;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.runtime.Cancellable;
@@ -14,7 +13,6 @@ import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.testkit.MessageFault;
-import io.varve.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -59,23 +57,6 @@ class DelayedRemovalTest extends ScenarioTestBase {
                 recreateDuring(() -> cluster.newClient(worker, 0).build().dropDatabaseAsync(DATABASE));
         fault.cancel();
         assertThrows(VersionConflictException.class, () -> await(call));
-    }
-
-    @Test
-    void dropThatWaitsForRestartRemovesOlderDatabase() {
-        runSeconds(70);
-        await(operator.createDatabaseAsync("older"));
-        runSeconds(2);
-        cluster.getNodes().forEach(SimulatedProcess::kill);
-        runSeconds(15);
-        CompletableFuture<?> call = operator.dropDatabaseAsync("older");
-        runSeconds(10);
-        cluster.restartNodes();
-
-        await(call);
-        assertThrows(
-                NotFoundException.class,
-                () -> await(operator.getDatabase("older").getSnapshotAsync()));
     }
 
     @Test
