@@ -1,7 +1,9 @@
 package io.varve.engine.stream;
 
+import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,6 +25,10 @@ public final class DeclarationCheck {
         }
         SingleStoreSlots slots = new SingleStoreSlots(store, streamId);
         return slots.probeSlot(lastSlot)
+                // A damaged segment declares nothing, and must not keep its stream.
+                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof CorruptObjectException
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error))
                 .thenCompose(last -> last.isEmpty() || last.get().getDurableSlot() <= gapSlot
                         ? CompletableFuture.completedFuture(true)
                         // A listing is not a snapshot, so it can miss a new segment.

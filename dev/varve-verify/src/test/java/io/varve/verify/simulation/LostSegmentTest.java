@@ -278,6 +278,20 @@ final class LostSegmentTest extends StreamTestBase {
         assertFsckReportsLoss();
     }
 
+    @Test
+    void damagedSegmentAfterTheEndIsDeleted() {
+        first.holdCheckpoints();
+        commitBlocks(3);
+        first.process.kill();
+        String key = StreamLayout.getSlotKey(readExtent().getStreamId(), 1_000);
+        second.takeOver(0);
+
+        objects.putIfAbsent(key, ByteBuffer.allocate(1_000)).join();
+        runSeconds(120);
+
+        assertThat(listSegmentKeys()).doesNotContain(key);
+    }
+
     private void verifyLossInLongStream(int lostCount, int laterCount) {
         loseSlotsOfLongStream(lostCount, laterCount);
 
