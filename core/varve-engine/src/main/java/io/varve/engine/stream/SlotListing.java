@@ -136,17 +136,22 @@ public final class SlotListing {
                 .thenCompose(ignored -> listNewAddresses(store, prefix, zonalListings, listingsByUri));
     }
 
-    /** A zone whose recorded URI no longer answers may be configured under another one. */
+    /** A zone whose recorded URI is no longer configured may have moved to another one. */
     private static CompletableFuture<?> listNewAddresses(
             StoreClient store,
             String prefix,
             List<SlotListing> listings,
             Map<String, Map<Long, SlotListing>> listingsByUri) {
         List<String> logStores = store.getZoneOwnership().getLogStores();
+        Set<Long> movedStreamIds = listingsByUri.entrySet().stream()
+                .filter(zone ->
+                        !logStores.contains(zone.getKey()) && !zone.getKey().equals(ZoneOpener.SUBSTITUTE_URI))
+                .flatMap(zone -> zone.getValue().keySet().stream())
+                .collect(Collectors.toSet());
         List<CompletableFuture<Boolean>> results = new ArrayList<>();
         for (String uri : logStores) {
             Map<Long, SlotListing> candidates = listings.stream()
-                    .filter(listing -> !logStores.containsAll(listing.omittedZones)
+                    .filter(listing -> movedStreamIds.contains(listing.streamId)
                             && !listingsByUri.getOrDefault(uri, Map.of()).containsKey(listing.streamId))
                     .collect(Collectors.toMap(SlotListing::getStreamId, listing -> listing));
             if (!candidates.isEmpty()) {

@@ -34,8 +34,10 @@ import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.VirtualEnvironment;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +133,9 @@ abstract class StreamTestBase implements Scenario {
         final List<Shard> shards;
         final Streams streams;
 
+        /** The URIs that list no keys, as after a move of their objects. */
+        final Set<String> emptyZoneUris = new HashSet<>();
+
         Host(String name) {
             this(name, List.of());
         }
@@ -165,6 +170,14 @@ abstract class StreamTestBase implements Scenario {
 
             @Override
             public ObjectStore openZone(String uri) {
+                if (emptyZoneUris.contains(uri)) {
+                    return new ForwardingObjectStore(zoneConnections.get(SimulatedZones.URIS.indexOf(uri))) {
+                        @Override
+                        public CompletableFuture<ListPage> list(String prefix, String continuation) {
+                            return CompletableFuture.completedFuture(new ListPage(List.of(), null));
+                        }
+                    };
+                }
                 int index = SimulatedZones.URIS.indexOf(
                         uri.replace(ALIAS_SUFFIX, "").replace(NEW_ADDRESS_SUFFIX, ""));
                 if (!uri.endsWith(NEW_ADDRESS_SUFFIX)) {

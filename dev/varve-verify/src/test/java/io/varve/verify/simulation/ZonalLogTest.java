@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S8 to S10: streams on three zonal stores. */
 final class ZonalLogTest extends StreamTestBase {
@@ -492,8 +494,9 @@ final class ZonalLogTest extends StreamTestBase {
         assertThat(isErasurePending(candidate)).isFalse();
     }
 
-    @Test
-    void erasureCoversZoneThatHasANewAddress() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureCoversZoneThatHasANewAddress(boolean isOldAddressEmpty) {
         first.process.kill();
         leader.commitBlock(0);
         runSeconds(1);
@@ -502,6 +505,9 @@ final class ZonalLogTest extends StreamTestBase {
         List<ListPage.Entry> oldSegments =
                 movedZone.list(StreamLayout.SLOT_PREFIX, null).join().entries();
         Host successor = new Host("successor", List.of(URIS.get(0), URIS.get(1), URIS.get(2) + NEW_ADDRESS_SUFFIX));
+        if (isOldAddressEmpty) {
+            successor.emptyZoneUris.add(URIS.get(2));
+        }
         successor.zoneConnections.get(2).holdRequests(".*");
         successor.takeOver(0);
 
