@@ -48,7 +48,7 @@ class PeerResponse(_message.Message):
     def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ..., report: _Optional[_Union[NodeReport, _Mapping]] = ..., sender_verified: bool = ...) -> None: ...
 
 class NodeReport(_message.Message):
-    __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed", "unreadable_key")
+    __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed", "unreadable_key", "checkpoints_failing")
     THREAD_WAIT_US_FIELD_NUMBER: _ClassVar[int]
     STORE_WRITE_MS_FIELD_NUMBER: _ClassVar[int]
     WRITING_FIELD_NUMBER: _ClassVar[int]
@@ -56,6 +56,7 @@ class NodeReport(_message.Message):
     WARM_FIELD_NUMBER: _ClassVar[int]
     SLOWED_FIELD_NUMBER: _ClassVar[int]
     UNREADABLE_KEY_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINTS_FAILING_FIELD_NUMBER: _ClassVar[int]
     thread_wait_us: int
     store_write_ms: int
     writing: bool
@@ -63,7 +64,8 @@ class NodeReport(_message.Message):
     warm: bool
     slowed: bool
     unreadable_key: str
-    def __init__(self, thread_wait_us: _Optional[int] = ..., store_write_ms: _Optional[int] = ..., writing: bool = ..., excess_log_stall_ms: _Optional[int] = ..., warm: bool = ..., slowed: bool = ..., unreadable_key: _Optional[str] = ...) -> None: ...
+    checkpoints_failing: bool
+    def __init__(self, thread_wait_us: _Optional[int] = ..., store_write_ms: _Optional[int] = ..., writing: bool = ..., excess_log_stall_ms: _Optional[int] = ..., warm: bool = ..., slowed: bool = ..., unreadable_key: _Optional[str] = ..., checkpoints_failing: bool = ...) -> None: ...
 
 class MoveShards(_message.Message):
     __slots__ = ("target", "shards")
@@ -100,7 +102,7 @@ class ViewEntries(_message.Message):
     def __init__(self, members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., leaders: _Optional[_Iterable[_Union[ShardLeader, _Mapping]]] = ...) -> None: ...
 
 class Member(_message.Message):
-    __slots__ = ("node", "incarnation", "state", "capacity", "revision", "evicted", "store_impaired")
+    __slots__ = ("node", "incarnation", "state", "capacity", "revision", "evicted", "store_impaired", "reports_store_fault")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTIVE: _ClassVar[Member.State]
@@ -118,6 +120,7 @@ class Member(_message.Message):
     REVISION_FIELD_NUMBER: _ClassVar[int]
     EVICTED_FIELD_NUMBER: _ClassVar[int]
     STORE_IMPAIRED_FIELD_NUMBER: _ClassVar[int]
+    REPORTS_STORE_FAULT_FIELD_NUMBER: _ClassVar[int]
     node: _cluster_pb2.NodeDescriptor
     incarnation: int
     state: Member.State
@@ -125,7 +128,8 @@ class Member(_message.Message):
     revision: int
     evicted: bool
     store_impaired: bool
-    def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., incarnation: _Optional[int] = ..., state: _Optional[_Union[Member.State, str]] = ..., capacity: _Optional[_Union[NodeCapacity, _Mapping]] = ..., revision: _Optional[int] = ..., evicted: bool = ..., store_impaired: bool = ...) -> None: ...
+    reports_store_fault: bool
+    def __init__(self, node: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., incarnation: _Optional[int] = ..., state: _Optional[_Union[Member.State, str]] = ..., capacity: _Optional[_Union[NodeCapacity, _Mapping]] = ..., revision: _Optional[int] = ..., evicted: bool = ..., store_impaired: bool = ..., reports_store_fault: bool = ...) -> None: ...
 
 class NodeCapacity(_message.Message):
     __slots__ = ("target_load",)

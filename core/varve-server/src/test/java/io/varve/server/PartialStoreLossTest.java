@@ -2,6 +2,7 @@ package io.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.engine.log.ShardLayout;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.KeyClass;
 import io.varve.simulator.Operation;
@@ -30,7 +31,8 @@ class PartialStoreLossTest {
     enum Loss {
         ENDPOINT,
         INDEX,
-        LISTINGS;
+        LISTINGS,
+        CHECKPOINT_WRITES;
 
         boolean matchesRequest(StoreRequest request) {
             return switch (this) {
@@ -38,6 +40,7 @@ class PartialStoreLossTest {
                     request.keyClass() != KeyClass.NODES && (request.key().hashCode() * 0x9E3779B9) >>> 30 == 0;
                 case INDEX -> request.keyClass() == KeyClass.INDEX;
                 case LISTINGS -> request.operation() == Operation.LIST;
+                case CHECKPOINT_WRITES -> request.isWriteOf(KeyClass.INDEX) || request.isWriteOf(KeyClass.ROOT);
             };
         }
     }
@@ -54,7 +57,7 @@ class PartialStoreLossTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"INDEX", "LISTINGS"})
+    @EnumSource(names = {"INDEX", "LISTINGS", "CHECKPOINT_WRITES"})
     void commonLossMovesNoShardAlthoughOneNodeRecoversLater(Loss loss) {
         long takeoverCount = cluster.countTakeovers();
         Set<SimulatedProcess> affected = new HashSet<>(cluster.processes.values());
@@ -70,7 +73,6 @@ class PartialStoreLossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The planner of an idle cluster polls no reports", withExceptions = AssertionError.class)
     void nodeOfIdleClusterIsEvicted() {
         cluster.runSeconds(30);
         failRequests(
@@ -84,13 +86,101 @@ class PartialStoreLossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only unreadable keys and the log are reported", withExceptions = AssertionError.class)
     void nodeThatAloneCannotWriteCheckpointsIsEvicted() {
-        failRequests(request -> request.sender().equals(cluster.getProcess(0))
-                && (request.isWriteOf(KeyClass.INDEX) || request.isWriteOf(KeyClass.ROOT)));
+        failRequests(request ->
+                request.sender().equals(cluster.getProcess(0)) && Loss.CHECKPOINT_WRITES.matchesRequest(request));
         load.runFor(Duration.ofSeconds(45));
 
         assertThat(cluster.countLedShards(0)).isZero();
+    }
+
+    @Test
+    void nodeOfIdleClusterRegainsShardsOnlyAfterTheLoss() {
+        cluster.runSeconds(30);
+        Set<SimulatedProcess> affected = new HashSet<>(Set.of(cluster.getProcess(0)));
+        failRequests(request -> affected.contains(request.sender()) && Loss.LISTINGS.matchesRequest(request));
+
+        cluster.runSeconds(55);
+        assertThat(cluster.countLedShards(0)).isZero();
+
+        affected.clear();
+        cluster.awaitBalance(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void commonLossMovesNoShardOfIdleCluster() {
+        cluster.runSeconds(30);
+        long takeoverCount = cluster.countTakeovers();
+        failRequests(Loss.LISTINGS::matchesRequest);
+
+        cluster.runSeconds(90);
+
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
+    }
+
+    @Test
+    void failingListingsOfMostNodesDoNotMoveAllShardsToTheRest() {
+        VirtualProcess planner = cluster.getProcess(findPlannerIndex());
+        failRequests(request -> !request.sender().equals(planner) && Loss.LISTINGS.matchesRequest(request));
+
+        for (int second = 0; second < 150; second++) {
+            load.runFor(Duration.ofSeconds(1));
+            assertThat(VirtualCluster.getLeaderIds(planner)).anyMatch(id -> !id.equals(planner.node.getId()));
+        }
+    }
+
+    @Test
+    void failingListingsDoNotHideUnreadableKeysOfMostNodes() {
+        int plannerIndex = findPlannerIndex();
+        Predicate<StoreRequest> isAffected = request -> !request.sender().equals(cluster.getProcess(plannerIndex));
+        failRequests(isAffected.and(Loss.LISTINGS::matchesRequest));
+        load.runFor(Duration.ofSeconds(12));
+        failRequests(isAffected.and(request -> request.keyClass() == KeyClass.ROOT));
+
+        load.runFor(Duration.ofSeconds(35));
+
+        assertThat(cluster.countLedShards(plannerIndex)).isEqualTo(SHARD_COUNT);
+    }
+
+    @Test
+    void rootThatNoNodeCanWriteMovesNoShard() {
+        long takeoverCount = cluster.countTakeovers();
+        String rootKey = findRootKey(0);
+        failRequests(
+                request -> request.isWriteOf(KeyClass.ROOT) && request.key().equals(rootKey));
+
+        load.runFor(Duration.ofSeconds(45));
+
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No other node can test a write of that root without taking the shard",
+            withExceptions = AssertionError.class)
+    void nodeThatAloneCannotWriteOneRootLosesThatShard() {
+        String rootKey = findRootKey(0);
+        failRequests(request -> request.sender().equals(cluster.getProcess(0))
+                && request.isWriteOf(KeyClass.ROOT)
+                && request.key().equals(rootKey));
+
+        load.runFor(Duration.ofSeconds(45));
+
+        assertThat(cluster.countLedShards(0)).isLessThan(SHARD_COUNT / 3);
+    }
+
+    private int findPlannerIndex() {
+        String plannerId = VirtualCluster.getLeaderIds(cluster.getProcess(0)).get(0);
+        return IntStream.range(0, 3)
+                .filter(index -> cluster.getProcess(index).node.getId().equals(plannerId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the root key of the first shard that node {@code index} leads. */
+    private String findRootKey(int index) {
+        VirtualProcess process = cluster.getProcess(index);
+        return ShardLayout.getRootKey(VirtualCluster.getLeaderIds(process).indexOf(process.node.getId()));
     }
 
     /** Creations still succeed, because an earlier rule of the cluster selects them. */

@@ -21,6 +21,9 @@ final class VirtualProcess extends SimulatedProcess {
     /** Multiplies the latency of the store. */
     double storeSlowdown = 1;
 
+    /** If positive, the latency of every store request, so that a duration counts sequential requests. */
+    long fixedStoreLatencyNanos;
+
     /** Selects the keys whose creation takes half a second longer. */
     Predicate<String> isSlowKey = key -> false;
 
@@ -68,6 +71,9 @@ final class VirtualProcess extends SimulatedProcess {
     }
 
     long sampleStoreLatencyNanos(StoreRequest request) {
+        if (fixedStoreLatencyNanos > 0) {
+            return fixedStoreLatencyNanos;
+        }
         long medianMillis = request.operation() == Operation.PUT ? 40 : request.operation() == Operation.LIST ? 20 : 25;
         return (isHangingKey.test(request.key()) ? 10_000_000_000L : 0)
                 + (long) (medianMillis

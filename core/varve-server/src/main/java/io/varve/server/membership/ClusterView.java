@@ -105,6 +105,16 @@ public final class ClusterView {
         }
     }
 
+    public void setOwnStoreFault(boolean reportsStoreFault) {
+        if (reportsStoreFault != self.getReportsStoreFault()) {
+            self = self.toBuilder()
+                    .setReportsStoreFault(reportsStoreFault)
+                    .setRevision(self.getRevision() + 1)
+                    .build();
+            putMember(self);
+        }
+    }
+
     /** Returns false if the node is not live, or is evicted already. */
     public boolean evictMember(String id) {
         Member member = liveMembers.get(id);

@@ -111,7 +111,7 @@ public final class Coordinator {
         view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
         reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, warmUp);
-        reports = new NodeReports(loop, timedStore.getKeyMonitor());
+        reports = new NodeReports(loop, timedStore.getKeyMonitor(), timedStore.getCheckpointMonitor());
         evictor = new Evictor(loop, view, membership.getHeartbeat(), reports);
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
@@ -194,6 +194,7 @@ public final class Coordinator {
         controllers.checkRoots();
         if (phase != Phase.STOPPED) {
             view.setOwnCapacity(capacity, reporter.isStoreImpaired());
+            view.setOwnStoreFault(reporter.hasStoreFault());
         }
         updateState();
         if (phase == Phase.RUNNING) {
@@ -238,10 +239,10 @@ public final class Coordinator {
         }
     }
 
-    /** The planner cannot judge itself, so the next node does. Without load there is nothing to compare. */
+    /** The planner cannot judge itself, so the next node does. Without load, only store faults are compared. */
     private void planCluster() {
         int rank = placement.getPlannerRank(nodeId);
-        reports.updateReports(placement, rank >= 0 && !placement.isIdle());
+        reports.updateReports(placement, rank >= 0 && (!placement.isIdle() || placement.hasStoreFault()));
         if (placement.isInLeaderSet(nodeId)) {
             evictor.evictImpairedNode(placement);
         }

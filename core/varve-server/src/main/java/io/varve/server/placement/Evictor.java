@@ -78,14 +78,24 @@ final class Evictor {
         }
     }
 
-    /** Evicts the leaders that pass {@code isJudged}, and have long failed to read a key that this node reads. */
+    /**
+     * Evicts the leaders that pass {@code isJudged}, and have long failed to use a part of the store that works for this node.
+     * Failing listings alone do not justify an overload of the remaining nodes.
+     */
     void evictNodesWithPartialStoreLoss(Placement placement, Predicate<String> isJudged) {
-        for (NodeReports.Entry entry : reports.getEntries()) {
+        List<NodeReports.Entry> affectedEntries = reports.getEntries().stream()
+                .filter(entry -> entry.partialStoreLossMillis > 0 && !view.isEvicted(entry.node.getId()))
+                .toList();
+        for (NodeReports.Entry entry : affectedEntries) {
             String id = entry.node.getId();
             if (entry.partialStoreLossMillis >= MAX_PARTIAL_STORE_LOSS_MILLIS
                     && placement.getNodeWeight(id) > 0
-                    && isJudged.test(id)) {
-                evictNode(id, "it cannot read '" + entry.getUnreadableKey() + "' from the store");
+                    && isJudged.test(id)
+                    && (!entry.failsOnlyListings() || hasRoom(placement, affectedEntries.size()))) {
+                String key = entry.getUnreadableKey();
+                evictNode(
+                        id,
+                        key.isEmpty() ? "it cannot write checkpoints" : "it cannot read '" + key + "' from the store");
             }
         }
     }

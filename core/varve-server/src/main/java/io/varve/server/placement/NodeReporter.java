@@ -51,6 +51,7 @@ final class NodeReporter {
         if (logStallMillis > MAX_HEALTHY_STALL_MILLIS) {
             heartbeat.recordStall();
         }
+        store.getCheckpointMonitor().expireFailures(!ledShards.isEmpty());
         if (!isWarm) {
             boolean needsWarmUp =
                     isClusterIdle ? loop.getUptimeMillis() >= IDLE_WARM_UP_DELAY_MILLIS : ledShards.isEmpty();
@@ -88,6 +89,12 @@ final class NodeReporter {
                 : logStallMillis >= Evictor.MAX_IMPAIRMENT_MILLIS;
     }
 
+    /** Returns whether {@link #createReport} names a part of the store that fails for this node. */
+    boolean hasStoreFault() {
+        return !store.getKeyMonitor().getUnreadableKey().isEmpty()
+                || store.getCheckpointMonitor().areCheckpointsFailing();
+    }
+
     NodeReport createReport() {
         return NodeReport.newBuilder()
                 .setThreadWaitUs(Ints.saturatedCast(
@@ -96,6 +103,7 @@ final class NodeReporter {
                 .setWriting(store.isBusy())
                 .setExcessLogStallMs(Ints.saturatedCast(Math.max(0, logStallMillis - MAX_HEALTHY_STALL_MILLIS)))
                 .setUnreadableKey(store.getKeyMonitor().getUnreadableKey())
+                .setCheckpointsFailing(store.getCheckpointMonitor().areCheckpointsFailing())
                 .setWarm(isWarm)
                 .setSlowed(recentRate < MAX_SLOWED_SHARE * usualRate)
                 .build();

@@ -51,7 +51,7 @@ final class NodeReports {
         /** As an outlier that is not merely overloaded by its load. The rate of a saturated node can fall briefly. */
         long degradedMillis;
 
-        /** While it cannot read a key that this node can. */
+        /** While it cannot read a key, or write checkpoints, and this node can. */
         long partialStoreLossMillis;
 
         private NodeReport report = NodeReport.getDefaultInstance();
@@ -59,6 +59,9 @@ final class NodeReports {
         private long sendMillis = -POLL_INTERVAL_MILLIS;
         private long replyMillis = -MAX_AGE_MILLIS;
         private long lastSaturatedMillis;
+        /** The uptime of the first of its consecutive reports with {@code checkpoints_failing}, or the maximum value. */
+        private long checkpointFailureMillis = Long.MAX_VALUE;
+
         private boolean isPending;
         private boolean isProbing;
 
@@ -115,6 +118,9 @@ final class NodeReports {
                     report = response.getPeer().getReport();
                     replyMillis = loop.getUptimeMillis();
                     roundTripMillis = replyMillis - sendMillis;
+                    checkpointFailureMillis = report.getCheckpointsFailing()
+                            ? Math.min(checkpointFailureMillis, replyMillis)
+                            : Long.MAX_VALUE;
                     probeUnreadableKey();
                 }
             });
@@ -122,6 +128,11 @@ final class NodeReports {
 
         String getUnreadableKey() {
             return report.getUnreadableKey();
+        }
+
+        /** A leader needs no listing to serve its requests. */
+        boolean failsOnlyListings() {
+            return UnreadableKeyMonitor.isPrefix(getUnreadableKey()) && !report.getCheckpointsFailing();
         }
 
         private void probeUnreadableKey() {
@@ -144,12 +155,14 @@ final class NodeReports {
             }
         }
 
-        private void classifyNode(long elapsedMillis, long medianWaitNanos) {
+        private void classifyNode(long elapsedMillis, long medianWaitNanos, boolean hasLoad) {
             // The few writes of an idle node may all have gone to one slow key.
             long delayMillis = getDelayMillis() - (report.getWriting() ? 0 : report.getStoreWriteMs());
-            boolean isOutlier = isCurrent() && exceedsPeers(delayMillis, Entry::getDelayMillis);
-            boolean isOverloaded = isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS;
-            boolean hasPartialStoreLoss = isCurrent() && getUnreadableKey().equals(readableKey);
+            boolean isOutlier = hasLoad && isCurrent() && exceedsPeers(delayMillis, Entry::getDelayMillis);
+            boolean isOverloaded = hasLoad && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS;
+            boolean hasPartialStoreLoss = isCurrent()
+                    && (getUnreadableKey().equals(readableKey)
+                            || checkpointMonitor.hasSucceededSince(checkpointFailureMillis));
             // On hosts that other programs keep busy, even idle nodes wait.
             boolean isCalm = isCurrent()
                     && report.getWarm()
@@ -170,12 +183,14 @@ final class NodeReports {
 
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
+    private final CheckpointWriteMonitor checkpointMonitor;
     private final Map<String, Entry> entries = new TreeMap<>();
     private long lastUpdateMillis;
 
-    NodeReports(ControlLoop loop, UnreadableKeyMonitor keyMonitor) {
+    NodeReports(ControlLoop loop, UnreadableKeyMonitor keyMonitor, CheckpointWriteMonitor checkpointMonitor) {
         this.loop = loop;
         this.keyMonitor = keyMonitor;
+        this.checkpointMonitor = checkpointMonitor;
     }
 
     /** Polls the reporting nodes if that is due. Without {@code isNeeded}, it forgets all nodes. */
@@ -191,7 +206,7 @@ final class NodeReports {
         nodes.forEach(node -> entries.computeIfAbsent(node.getId(), id -> new Entry(node)));
         entries.values().forEach(Entry::pollNode);
         long medianWaitNanos = findMedian(null, Entry::getWaitNanos, 0);
-        entries.values().forEach(entry -> entry.classifyNode(elapsedMillis, medianWaitNanos));
+        entries.values().forEach(entry -> entry.classifyNode(elapsedMillis, medianWaitNanos, !placement.isIdle()));
         long overloadedCount = entries.values().stream()
                 .filter(entry -> entry.overloadedMillis > 0)
                 .count();

@@ -110,6 +110,10 @@ final class Placement {
         return totalLoad == 0;
     }
 
+    boolean hasStoreFault() {
+        return members.stream().anyMatch(Member::getReportsStoreFault);
+    }
+
     boolean isInLeaderSet(String nodeId) {
         return setMembers.containsKey(nodeId);
     }

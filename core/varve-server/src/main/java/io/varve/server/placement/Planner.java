@@ -156,7 +156,9 @@ final class Planner {
     /** Even a cold process can serve idle shards. */
     private boolean mayReceive(String id, Placement placement) {
         NodeReports.Entry entry = reports.findEntry(id);
-        return placement.isIdle() || (entry != null && entry.calmMillis >= CALM_MILLIS && hasNoHold(id));
+        return placement.isIdle()
+                ? entry == null || entry.partialStoreLossMillis == 0
+                : entry != null && entry.calmMillis >= CALM_MILLIS && hasNoHold(id);
     }
 
     private boolean hasNoHold(String id) {

@@ -26,6 +26,7 @@ public final class TimedStore extends ForwardingObjectStore {
 
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
+    private final CheckpointWriteMonitor checkpointMonitor;
     private final OvertakingDetector overtaking = new OvertakingDetector(0);
 
     // Guarded by this.
@@ -39,6 +40,11 @@ public final class TimedStore extends ForwardingObjectStore {
         super(store);
         this.loop = loop;
         keyMonitor = new UnreadableKeyMonitor(store, loop);
+        checkpointMonitor = new CheckpointWriteMonitor(loop);
+    }
+
+    CheckpointWriteMonitor getCheckpointMonitor() {
+        return checkpointMonitor;
     }
 
     UnreadableKeyMonitor getKeyMonitor() {
@@ -108,6 +114,7 @@ public final class TimedStore extends ForwardingObjectStore {
         long startMillis = loop.getUptimeMillis();
         write.thenAccept(result -> {
             addSample(startMillis, byteCount, result);
+            checkpointMonitor.recordWrite(key, result);
             if (result instanceof WriteResult.Unknown) {
                 keyMonitor.recordFailure(key);
             }

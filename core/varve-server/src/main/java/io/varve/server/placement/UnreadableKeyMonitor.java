@@ -19,23 +19,26 @@ final class UnreadableKeyMonitor {
 
     private final ObjectStore store;
     private final ControlLoop loop;
-    private final AtomicBoolean isMonitoring = new AtomicBoolean();
-    private volatile String unreadableKey = "";
+    private final ProbeSequence objectProbes = new ProbeSequence();
+    private final ProbeSequence prefixProbes = new ProbeSequence();
 
     UnreadableKeyMonitor(ObjectStore store, ControlLoop loop) {
         this.store = store;
         this.loop = loop;
     }
 
-    /** Returns a key whose request and every later probe have failed, or the empty string. */
+    /** Returns a key whose request and every later probe have failed, or else such a prefix, or the empty string. */
     String getUnreadableKey() {
-        return unreadableKey;
+        String key = objectProbes.unreadableKey;
+        return key.isEmpty() ? prefixProbes.unreadableKey : key;
     }
 
     void recordFailure(String key) {
-        if (isMonitoring.compareAndSet(false, true)) {
-            scheduleProbe(key, loop.getUptimeMillis() + MAX_MONITOR_MILLIS);
-        }
+        (isPrefix(key) ? prefixProbes : objectProbes).startProbes(key);
+    }
+
+    static boolean isPrefix(String key) {
+        return key.endsWith("/");
     }
 
     /** Returns whether the store answers one request for {@code key} in time. The future completes on the control loop. */
@@ -50,20 +53,32 @@ final class UnreadableKeyMonitor {
 
     private CompletableFuture<Void> sendProbe(String key) {
         return CompletableFuture.allOf(
-                key.endsWith("/") ? store.list(key, null) : store.get(key, new ByteRange.Slice(0, 1)));
+                isPrefix(key) ? store.list(key, null) : store.get(key, new ByteRange.Slice(0, 1)));
     }
 
-    private void scheduleProbe(String key, long endMillis) {
-        loop.schedule(
-                PROBE_INTERVAL_MILLIS,
-                () -> probeKey(key).thenAccept(isReadable -> {
-                    if (isReadable || loop.getUptimeMillis() >= endMillis) {
-                        unreadableKey = "";
-                        isMonitoring.set(false);
-                    } else {
-                        unreadableKey = key;
-                        scheduleProbe(key, endMillis);
-                    }
-                }));
+    /** Probes one key at a time. */
+    private final class ProbeSequence {
+        private final AtomicBoolean isMonitoring = new AtomicBoolean();
+        private volatile String unreadableKey = "";
+
+        void startProbes(String key) {
+            if (isMonitoring.compareAndSet(false, true)) {
+                scheduleProbe(key, loop.getUptimeMillis() + MAX_MONITOR_MILLIS);
+            }
+        }
+
+        private void scheduleProbe(String key, long endMillis) {
+            loop.schedule(
+                    PROBE_INTERVAL_MILLIS,
+                    () -> probeKey(key).thenAccept(isReadable -> {
+                        if (isReadable || loop.getUptimeMillis() >= endMillis) {
+                            unreadableKey = "";
+                            isMonitoring.set(false);
+                        } else {
+                            unreadableKey = key;
+                            scheduleProbe(key, endMillis);
+                        }
+                    }));
+        }
     }
 }
