@@ -128,9 +128,8 @@ final class FailureDetector {
             lastProbeMillis = nowMillis;
             probeTargets();
         }
-        if (overdueMillisById.values().stream().anyMatch(millis -> millis < 2 * timeoutMillis) && needsExitCheck()) {
-            exitCheck.publishLiveness();
-        }
+        exitCheck.publishLiveness(
+                overdueMillisById.values().stream().anyMatch(millis -> millis < 2 * timeoutMillis) && needsExitCheck());
     }
 
     /** Probes every target, so that this node knows its side of a partition before the first probe times out. */
