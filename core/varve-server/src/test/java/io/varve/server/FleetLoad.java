@@ -23,7 +23,7 @@ final class FleetLoad {
     private static final int WORKER_COUNT = 4;
     private static final int DATABASE_COUNT = 2000;
     private static final double ZIPF_EXPONENT = 0.8;
-    private static final int BLOCK_BYTES = 512;
+
     private static final int COMMITS_PER_KEY = 4;
     private static final int COMMITS_PER_READ = 10;
     private static final String TABLE = "events";
@@ -32,6 +32,7 @@ final class FleetLoad {
     record Phase(List<CompletableFuture<Long>> commitMillis, List<CompletableFuture<Long>> readMillis) {}
 
     long acknowledgedCount;
+    int blockBytes = 512;
 
     private final VirtualCluster cluster;
     private final RandomGenerator random;
@@ -78,7 +79,7 @@ final class FleetLoad {
     }
 
     private CompletableFuture<?> sendCommit(Database database, int index) {
-        byte[] block = new byte[BLOCK_BYTES];
+        byte[] block = new byte[blockBytes];
         random.nextBytes(block);
         CommitBuilder commit = database.newCommit().addBlock(TABLE, block);
         if (++sentCount % COMMITS_PER_KEY == 0) {

@@ -2,6 +2,7 @@ package io.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.engine.flow.FlowControl;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.Requests;
 import io.varve.protocol.v1.Commit;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Nodes that share one store and one network, on one thread in virtual time. */
@@ -58,6 +60,9 @@ final class VirtualCluster {
 
     /** For nodes that start later. By default all nodes lead, so that a test can select any of them as a leader. */
     PlacementOptions placementOptions = new PlacementOptions(Integer.MAX_VALUE, 15_000);
+
+    /** Adjusts the options of nodes that start later. */
+    UnaryOperator<NodeOptions.Builder> optionsCustomizer = UnaryOperator.identity();
 
     long messageCount;
     long storeRequestCount;
@@ -117,6 +122,12 @@ final class VirtualCluster {
     void startNode(int index) {
         VirtualProcess process = new VirtualProcess(this, "node" + index);
         processes.put(process.address, process);
+        NodeOptions options = optionsCustomizer
+                .apply(NodeOptions.builder())
+                .shardCount(shardCount)
+                .placementOptions(placementOptions)
+                .build();
+        process.flowControl = new FlowControl(process.getEnvironment(), options.getMemoryPoolBytes());
         Node.open(
                         new NodeRuntime(
                                 process.getEnvironment(),
@@ -128,10 +139,8 @@ final class VirtualCluster {
                                 "",
                                 0,
                                 process::startWarmUp),
-                        NodeOptions.builder()
-                                .shardCount(shardCount)
-                                .placementOptions(placementOptions)
-                                .build())
+                        options,
+                        process.flowControl)
                 .thenAccept(node -> {
                     process.node = node;
                     testbed.network().addListener(process, node);

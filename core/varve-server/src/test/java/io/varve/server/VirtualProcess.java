@@ -1,6 +1,7 @@
 package io.varve.server;
 
 import io.varve.client.VarveClient;
+import io.varve.engine.flow.FlowControl;
 import io.varve.protocol.Transport;
 import io.varve.simulator.Operation;
 import io.varve.testkit.ProcessEnvironment.TaskKind;
@@ -17,6 +18,7 @@ final class VirtualProcess extends SimulatedProcess {
     final Transport transport;
     final StoreConnection store;
     Node node;
+    FlowControl flowControl;
 
     /** Multiplies the latency of the store. */
     double storeSlowdown = 1;

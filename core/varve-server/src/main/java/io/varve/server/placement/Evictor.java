@@ -80,17 +80,18 @@ final class Evictor {
 
     /**
      * Evicts the leaders that pass {@code isJudged}, and have long failed to use a part of the store that works for this node.
-     * Failing listings alone do not justify an overload of the remaining nodes.
+     * Failing listings alone do not justify an overload of the remaining nodes. {@link #evictImpairedNode} judges a total loss.
      */
     void evictNodesWithPartialStoreLoss(Placement placement, Predicate<String> isJudged) {
         List<NodeReports.Entry> affectedEntries = reports.getEntries().stream()
-                .filter(entry -> entry.partialStoreLossMillis > 0 && !view.isEvicted(entry.node.getId()))
+                .filter(entry -> entry.reportsStoreFault() && !view.isEvicted(entry.node.getId()))
                 .toList();
         for (NodeReports.Entry entry : affectedEntries) {
             String id = entry.node.getId();
             if (entry.partialStoreLossMillis >= MAX_PARTIAL_STORE_LOSS_MILLIS
                     && placement.getNodeWeight(id) > 0
                     && isJudged.test(id)
+                    && !view.isStoreImpaired(id)
                     && (!entry.failsOnlyListings() || hasRoom(placement, affectedEntries.size()))) {
                 String key = entry.getUnreadableKey();
                 evictNode(

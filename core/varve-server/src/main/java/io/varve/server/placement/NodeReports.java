@@ -130,6 +130,10 @@ final class NodeReports {
             return report.getUnreadableKey();
         }
 
+        boolean reportsStoreFault() {
+            return !getUnreadableKey().isEmpty() || report.getCheckpointsFailing();
+        }
+
         /** A leader needs no listing to serve its requests. */
         boolean failsOnlyListings() {
             return UnreadableKeyMonitor.isPrefix(getUnreadableKey()) && !report.getCheckpointsFailing();

@@ -56,12 +56,14 @@ final class UnreadableKeyMonitor {
                 isPrefix(key) ? store.list(key, null) : store.get(key, new ByteRange.Slice(0, 1)));
     }
 
-    /** Probes one key at a time. */
+    /** Probes one key at a time, until it is readable or a later failure replaces it. */
     private final class ProbeSequence {
         private final AtomicBoolean isMonitoring = new AtomicBoolean();
+        private volatile String lastFailedKey = "";
         private volatile String unreadableKey = "";
 
         void startProbes(String key) {
+            lastFailedKey = key;
             if (isMonitoring.compareAndSet(false, true)) {
                 scheduleProbe(key, loop.getUptimeMillis() + MAX_MONITOR_MILLIS);
             }
@@ -71,11 +73,12 @@ final class UnreadableKeyMonitor {
             loop.schedule(
                     PROBE_INTERVAL_MILLIS,
                     () -> probeKey(key).thenAccept(isReadable -> {
-                        if (isReadable || loop.getUptimeMillis() >= endMillis) {
-                            unreadableKey = "";
+                        unreadableKey = isReadable ? "" : key;
+                        if (isReadable) {
                             isMonitoring.set(false);
+                        } else if (loop.getUptimeMillis() >= endMillis) {
+                            scheduleProbe(lastFailedKey, loop.getUptimeMillis() + MAX_MONITOR_MILLIS);
                         } else {
-                            unreadableKey = key;
                             scheduleProbe(key, endMillis);
                         }
                     }));
