@@ -1,9 +1,9 @@
 package io.varve.server;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.Objects;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,7 @@ class ManySeedsTest {
     private static final int SEED_COUNT = 24;
 
     /** Any change of the random sequence moves the rare failures to other seeds, so the expected failure searches for one. */
-    private static final int SEARCHED_SEED_COUNT = 200;
+    private static final int SEARCHED_SEED_COUNT = 600;
 
     static IntStream listSeeds() {
         return IntStream.rangeClosed(1, SEED_COUNT);
@@ -40,28 +40,34 @@ class ManySeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A few seeds in a hundred narrowly miss a limit", withExceptions = AssertionError.class)
-    void allSeedsRecoverFromOverloadInTime() {
-        for (int seed = 1; seed <= SEARCHED_SEED_COUNT; seed++) {
-            new OverloadTest(seed).boundsLatencyOnSaturatedStoreLink();
-            ColdRestartTest failovers = new ColdRestartTest(seed);
-            failovers.measureTaskRate();
-            failovers.clusterRecoversFromFailoversThatOverloadTheSurvivors();
-        }
+    @ExpectedToFail(value = "About two seeds in a hundred narrowly miss a limit", withExceptions = AssertionError.class)
+    void allSeedsBoundLatencyOnSaturatedStoreLink() {
+        List<Integer> failedSeeds =
+                listSeeds().filter(ManySeedsTest::missesStoreLinkLimit).boxed().toList();
+        // The expected failure must not hide a return to release 0.3.0, which fails on over half of the seeds.
+        checkState(failedSeeds.size() <= 2, "The seeds %s fail, which the known issue does not explain", failedSeeds);
+
+        assertThat(failedSeeds).isEmpty();
+        assertThat(IntStream.rangeClosed(SEED_COUNT + 1, SEARCHED_SEED_COUNT)
+                        .filter(ManySeedsTest::missesStoreLinkLimit)
+                        .findFirst())
+                .isEmpty();
     }
 
-    /** The expected failure would hide a return to release 0.3.0, which fails on over half of the seeds. */
-    @Test
-    void nearlyAllSeedsBoundLatencyOnSaturatedStoreLink() {
-        assertThat(listSeeds()
-                        .mapToObj(seed -> {
-                            OverloadTest test = new OverloadTest(seed);
-                            Throwable missedLimit = catchThrowable(test::boundsLatencyOnSaturatedStoreLink);
-                            test.assertNoRejectedCommitWasApplied();
-                            return missedLimit;
-                        })
-                        .filter(Objects::nonNull))
-                .hasSizeLessThanOrEqualTo(2)
-                .allMatch(AssertionError.class::isInstance);
+    /** Throws {@link IllegalStateException} for a wrong outcome, which is no expected failure. */
+    private static boolean missesStoreLinkLimit(int seed) {
+        OverloadTest test = new OverloadTest(seed);
+        boolean missesLimit = false;
+        try {
+            test.boundsLatencyOnSaturatedStoreLink();
+        } catch (AssertionError e) {
+            missesLimit = true;
+        }
+        try {
+            test.assertNoRejectedCommitWasApplied();
+        } catch (AssertionError e) {
+            throw new IllegalStateException("Seed " + seed + " has a wrong outcome", e);
+        }
+        return missesLimit;
     }
 }
