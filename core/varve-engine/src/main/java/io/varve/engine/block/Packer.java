@@ -32,6 +32,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +53,8 @@ public final class Packer {
     /** Checkpoints wait for a rebuilt pack. But after a failover many shards rebuild one, while commits need the CPU. */
     private static final int PARALLEL_READ_COUNT = 2;
 
-    /** Applies while commits or takeovers wait for the memory that the checkpoint frees. */
-    private static final int URGENT_READ_COUNT = 64;
+    /** Applies while commits or takeovers wait for the memory that the checkpoint frees. Only waiting reads are merged. */
+    private static final int URGENT_READ_COUNT = FULL_PACK_BLOCK_COUNT;
 
     private final ShardLog log;
     private final StoreClient store;
@@ -63,7 +66,8 @@ public final class Packer {
     private CompletableFuture<Void> ownWrites = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> inheritedWrites = CompletableFuture.completedFuture(null);
     private long bufferedBytes;
-    private int readCount = PARALLEL_READ_COUNT;
+    /** Completes when rebuilds, the running one too, change to {@link #URGENT_READ_COUNT}. */
+    private final CompletableFuture<Void> expediteSignal = new CompletableFuture<>();
 
     /** Takes over the {@code inherited} blocks of earlier epochs, and appends the registration of their open pack. */
     public Packer(ShardLog log, LogWriter writer, Index index, UnsettledBlocks inherited) {
@@ -136,7 +140,7 @@ public final class Packer {
     }
 
     public void expediteInheritedPacks() {
-        readCount = URGENT_READ_COUNT;
+        expediteSignal.complete(null);
     }
 
     /** Stores the packs of earlier epochs. After a failure, the next call continues. */
@@ -172,13 +176,13 @@ public final class Packer {
                 .sum();
         return index.runRewriteStep(
                 bodyBytes,
-                () -> readPackBody(store, inheritedRoot, sections, entry.getReleasedChecksumsMap(), readCount)
+                () -> readPackBody(store, inheritedRoot, sections, entry.getReleasedChecksumsMap(), expediteSignal)
                         .thenCompose(body -> writePack(name, encodePack(name, List.of(body)))));
     }
 
     /** Reads the blocks of a pack from the segments of its {@code sections}, which follow the checkpoint of {@code root}. */
     public static CompletableFuture<ByteString> readPackBody(StoreClient store, Root root, List<LogSection> sections) {
-        return readPackBody(store, root, sections, Map.of(), PARALLEL_READ_COUNT);
+        return readPackBody(store, root, sections, Map.of(), new CompletableFuture<>());
     }
 
     /** The blocks whose index in the pack is in {@code releasedChecksums} may be damaged. */
@@ -187,7 +191,7 @@ public final class Packer {
             Root root,
             List<LogSection> sections,
             Map<Integer, Integer> releasedChecksums,
-            int readCount) {
+            CompletableFuture<Void> expediteSignal) {
         Map<Integer, ObjectEntry> entriesByOffset = new HashMap<>();
         int packIndex = 0;
         for (LogSection section : sections) {
@@ -203,29 +207,50 @@ public final class Packer {
             entriesByOffset.put(section.getPackOffset(), entry.build());
         }
         Map<Integer, ByteString> partsByOffset = new TreeMap<>();
-        return Futures.runConcurrently(
-                        sections,
-                        readCount,
-                        section -> readBlocks(
-                                        store,
-                                        root.getSegmentKey(section),
-                                        section,
-                                        Objects.requireNonNull(entriesByOffset.get(section.getPackOffset())))
-                                .thenAccept(part -> partsByOffset.put(section.getPackOffset(), part)),
-                        store.getEventLoop())
+        Queue<LogSection> unreadSections = new ArrayDeque<>(sections);
+        Supplier<CompletableFuture<Boolean>> readStep = () -> {
+            LogSection section = unreadSections.poll();
+            return section == null
+                    ? CompletableFuture.completedFuture(false)
+                    : readBlocks(
+                                    store,
+                                    root.getSegmentKey(section),
+                                    section,
+                                    Objects.requireNonNull(entriesByOffset.get(section.getPackOffset())))
+                            .thenAccept(part -> partsByOffset.put(section.getPackOffset(), part))
+                            .thenApply(ignored -> !unreadSections.isEmpty());
+        };
+        IntFunction<CompletableFuture<Void>> readerStarter =
+                readerCount -> CompletableFuture.allOf(IntStream.range(0, Math.min(readerCount, unreadSections.size()))
+                        .mapToObj(index -> Futures.repeatWhile(readStep, store.getEventLoop()))
+                        .toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<Void> firstReaders = readerStarter.apply(PARALLEL_READ_COUNT);
+        return CompletableFuture.anyOf(firstReaders, expediteSignal)
+                .thenCompose(ignored -> CompletableFuture.allOf(firstReaders, readerStarter.apply(URGENT_READ_COUNT)))
                 .thenApply(ignored -> ByteString.copyFrom(partsByOffset.values()));
     }
 
+    /** A merged read can fail because of another shard, and cannot tell a redaction (R37) from damage, so a single one decides. */
     private static CompletableFuture<ByteString> readBlocks(
             StoreClient store, String key, LogSection section, ObjectEntry entry) {
         BlockObject blocks = new BlockObject(key, entry);
-        return SlotCopies.readRange(
-                store,
-                key,
-                new ByteRange.Slice(section.getBodyOffset(), blocks.computeBodySize()),
-                Priority.BACKGROUND,
-                (copyKey, bytes) ->
-                        ByteString.copyFrom(blocks.extractBlocks(copyKey, UnsafeByteOperations.unsafeWrap(bytes))));
+        ByteRange.Slice range = new ByteRange.Slice(section.getBodyOffset(), blocks.computeBodySize());
+        return store.getRangeReadQueue()
+                .readRange(
+                        key,
+                        range,
+                        mergedRange -> SlotCopies.readRange(
+                                store, key, mergedRange, Priority.BACKGROUND, (copyKey, bytes) -> bytes))
+                .thenApplyAsync(bytes -> ByteString.copyFrom(blocks.extractBlocks(key, bytes)), store.getEventLoop())
+                .exceptionallyComposeAsync(
+                        error -> SlotCopies.readRange(
+                                store,
+                                key,
+                                range,
+                                Priority.BACKGROUND,
+                                (copyKey, bytes) -> ByteString.copyFrom(
+                                        blocks.extractBlocks(copyKey, UnsafeByteOperations.unsafeWrap(bytes)))),
+                        store.getEventLoop());
     }
 
     private void appendRegistration(WriteBatch registration) {

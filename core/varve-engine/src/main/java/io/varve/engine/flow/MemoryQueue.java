@@ -64,12 +64,13 @@ public final class MemoryQueue {
 
     /** Small accounts pass a waiter, and ignore an overdraft, so that one large step does not stop all others. */
     private boolean tryGrant(Account account, long byteCount, boolean hasEarlierWaiter) {
-        long freeBytes = pool.getFreeBytes(stage);
+        long freeBytes = computeAvailableBytes(0);
         boolean isGranted = account.equals(overdrawnAccount)
                 || (!hasEarlierWaiter && byteCount <= freeBytes)
                 || fitsReserve(account, byteCount)
                 || (account.heldBytes + byteCount <= MemoryPool.SMALL_OWNER_BYTES
-                        && byteCount <= freeBytes + (overdrawnAccount == null ? 0 : overdrawnAccount.heldBytes));
+                        && byteCount
+                                <= computeAvailableBytes(overdrawnAccount == null ? 0 : overdrawnAccount.heldBytes));
         if (!isGranted && !hasEarlierWaiter && overdrawnAccount == null && (freeBytes >= 0 || isDeadlocked(account))) {
             overdrawnAccount = account;
             isGranted = true;
@@ -78,6 +79,15 @@ public final class MemoryQueue {
             account.recordBytes(byteCount);
         }
         return isGranted;
+    }
+
+    /**
+     * Returns what the stage could still grant without {@code excludedBytes} of its use. Maintenance holds no more than stays
+     * free, because all commits wait while the memory tables have no free bytes.
+     */
+    private long computeAvailableBytes(long excludedBytes) {
+        long freeBytes = pool.getFreeBytes(stage) + excludedBytes;
+        return stage == Stage.MAINTENANCE ? (freeBytes - (pool.getUsedBytes(stage) - excludedBytes)) / 2 : freeBytes;
     }
 
     /** Large commits can hold the whole stage for a minute, so ordinary index reads have a reserve beyond its limit. */
@@ -105,7 +115,7 @@ public final class MemoryQueue {
     private void grantWaiters() {
         List<Waiter> granted;
         synchronized (this) {
-            if (overdrawnAccount != null && (overdrawnAccount.heldBytes == 0 || pool.getFreeBytes(stage) >= 0)) {
+            if (overdrawnAccount != null && (overdrawnAccount.heldBytes == 0 || computeAvailableBytes(0) >= 0)) {
                 overdrawnAccount = null;
             }
             if (waiters.isEmpty()) {

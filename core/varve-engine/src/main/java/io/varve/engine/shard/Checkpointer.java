@@ -13,11 +13,13 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Moves a leader's memory table into index files and publishes them in the root. */
 final class Checkpointer implements Sweeper.Checkpoints {
     private static final long TRIGGER_BYTES = 8 << 20;
     private static final double TRIGGER_BACKLOG = 0.25;
+    private static final long PRESSURE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Replaying fewer bytes than this costs less than a checkpoint, so a quiet shard waits longer. */
     private static final long BUSY_BYTES = 2 << 20;
@@ -103,14 +105,27 @@ final class Checkpointer implements Sweeper.Checkpoints {
         if (!isRequested && !isDue(nowNanos - lastCheckpointNanos)) {
             return CompletableFuture.completedFuture(null);
         }
+        // This can fail on a damaged segment, so it precedes the freeze, which cannot be undone.
+        CompletableFuture<Void> settlement = epoch.getPacker().settleInheritedPacks();
+        expediteUnderPressure(settlement);
+        lastAttempt = settlement.thenCompose(
+                ignored -> epoch.isActive() ? writeCheckpoint() : CompletableFuture.completedFuture(null));
+        return lastAttempt;
+    }
+
+    /** The memory tables keep growing until {@code settlement} completes, so the pressure may begin only during it. */
+    private void expediteUnderPressure(CompletableFuture<Void> settlement) {
+        if (settlement.isDone() || !epoch.isActive()) {
+            return;
+        }
         if (pressure.measureMemoryBacklog() >= TRIGGER_BACKLOG || pressure.isNodeAboveWatermark()) {
             epoch.getPacker().expediteInheritedPacks();
+        } else {
+            epoch.getLog()
+                    .store()
+                    .getEventLoop()
+                    .schedule(PRESSURE_POLL_NANOS, () -> expediteUnderPressure(settlement));
         }
-        // This can fail on a damaged segment, so it precedes the freeze, which cannot be undone.
-        lastAttempt = epoch.getPacker()
-                .settleInheritedPacks()
-                .thenCompose(ignored -> epoch.isActive() ? writeCheckpoint() : CompletableFuture.completedFuture(null));
-        return lastAttempt;
     }
 
     /** Waits for the checkpoint in progress. Every later one covers the decisions so far. */

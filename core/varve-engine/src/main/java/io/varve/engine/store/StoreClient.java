@@ -43,6 +43,7 @@ public final class StoreClient implements AutoCloseable {
     private final RetryPacer retryPacer;
     private final ConcurrencyLimiter backgroundLimiter;
     private final ConcurrencyLimiter footerLimiter;
+    private final RangeReadQueue rangeReadQueue;
     private final DeletePacer deletePacer;
     private final WriteFailures writeFailures;
     private final StoreClock storeClock;
@@ -98,6 +99,9 @@ public final class StoreClient implements AutoCloseable {
         this.backgroundLimiter = shared == null
                 ? new ConcurrencyLimiter(MAX_BACKGROUND_REQUEST_COUNT, eventLoop)
                 : shared.backgroundLimiter;
+        this.rangeReadQueue = shared == null
+                ? new RangeReadQueue(MAX_BACKGROUND_REQUEST_COUNT / 2, eventLoop)
+                : shared.rangeReadQueue;
         this.footerLimiter = shared == null
                 ? new ConcurrencyLimiter(MAX_LARGE_FOOTER_BYTES_IN_FLIGHT, eventLoop)
                 : shared.footerLimiter;
@@ -279,6 +283,11 @@ public final class StoreClient implements AutoCloseable {
 
     DeletePacer getDeletePacer() {
         return deletePacer;
+    }
+
+    /** Returns the queue of the process, which leaves half of the background requests to checkpoints. */
+    public RangeReadQueue getRangeReadQueue() {
+        return rangeReadQueue;
     }
 
     ConcurrencyLimiter getBackgroundLimiter() {

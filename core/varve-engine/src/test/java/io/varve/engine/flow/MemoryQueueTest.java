@@ -48,6 +48,18 @@ class MemoryQueueTest {
     }
 
     @Test
+    void maintenanceLeavesFreeBytesToTheMemoryTables() {
+        pool.addBytes(Stage.MEMORY_TABLES, 60 * MEBIBYTE);
+        for (int index = 0; index < 100; index++) {
+            queue.runStep(2 * MEBIBYTE, environment, CompletableFuture::new);
+        }
+        environment.runFor(Duration.ofSeconds(10));
+
+        assertThat(pool.getUsedBytes(Stage.MAINTENANCE)).isGreaterThan(30 * MEBIBYTE);
+        assertThat(pool.getFreeBytes(Stage.MEMORY_TABLES)).isGreaterThan(30 * MEBIBYTE);
+    }
+
+    @Test
     void usedBytesReduceTheLimitOfOtherStages() {
         long freeBytes = pool.getFreeBytes(Stage.REQUESTS);
         first.addBytes(50 * MEBIBYTE);
