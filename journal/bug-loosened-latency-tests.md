@@ -42,4 +42,5 @@ The crash scenario then passed 12 of 12 seeds, with 1.49 to 1.82 requests for ea
 ## What is left
 
 In two runs of 24 seeds, one seed of the saturated link acknowledged 360 commits where it needs more than 360. In one of them, a seed of the two failovers still moved two shards after 30 s.
-Their slowest commit reached 9.4 s in an earlier run. `ManySeedsTest.allSeedsRecoverFromOverloadInTime` is expected to fail. It searches for a failing seed, because any change of the random sequence can move those.
+Their slowest commit reached 9.4 s in an earlier run. Later, 5 of 300 seeds of the link failed: that one, and four with commits of 201 to 269 ms for a limit of 200.
+`ManySeedsTest.allSeedsBoundLatencyOnSaturatedStoreLink` is expected to fail. It searches for a failing seed, because any change of the random sequence can move those.

@@ -17,13 +17,23 @@ the node receives no shard, and after 10 s it is evicted.
 
 Counting such failures as a stalled log would have been shorter. But if all nodes lose one endpoint, they would evict each other, and their takeovers would fail.
 
-A node that can read a key and only fails to write it is still not evicted, unless the key is of the log. Nor is any node of a cluster whose load is too light to be announced, which has no reports.
-An independent review showed that on real processes, and `nodeOfIdleClusterIsEvicted` is expected to fail. Announcing a load of 1 while a key is unreadable would start the reports, and was not tried.
+An independent review found three gaps, the first on real processes:
+
+| Gap | Fix |
+|---|---|
+| The planner of an idle cluster polled no reports | A node with a fault sets a flag in its member entry, which starts the polls. It probes until the key is readable, and receives no idle shard meanwhile |
+| A node that could read its index but not write it kept its shards | It reports failing checkpoint writes of two shards, if it completes no checkpoint (`CheckpointWriteMonitor`). They count once the judging node has swapped a root, and has no such failure |
+| Failing listings, which stop no request, could evict all nodes but one | They evict only within the usual quarter of the leaders. Unreadable objects have no such limit, because their requests would fail without end |
+
+The first version of that limit failed: a report lapsed each minute, and the other node then seemed to be alone. The flag also let this rule evict nodes without any store before their own rule did, so it now skips them.
+
+**Still open.** A node that cannot write the checkpoints of only some shards keeps them, and so does one whose judge writes no checkpoint. No other node can test a write of a root without taking the shard.
+If that key failed for all nodes, an eviction would leave a working shard without a leader.
 
 ## Test
 
-`PartialStoreLossTest`. All six cases of one node failed without the fix. Two further cases show that a common loss moves no shard.
+`PartialStoreLossTest`. All six cases of one node failed without the fix. Two further cases show that a common loss moves no shard. Each gap has a case, and `nodeThatAloneCannotWriteOneRootLosesThatShard` is expected to fail.
 
 ## Cost
 
-`NodeReport` has a new field, which 0.3.0 ignores. A failing key costs one read a second on that node, and on each of the two nodes that judge it.
+`NodeReport` and `Member` have new fields, which 0.3.0 ignores. A failing key costs one read a second on that node, and on each of the two nodes that judge it.

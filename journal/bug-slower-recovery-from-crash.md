@@ -25,11 +25,23 @@ In one trace, the seals were complete after 133 ms and the listing after 416 ms.
 Both were then shortened. But R30 added a read to each write of a store with an `endpoint`, and the calm median rose from 43 to 72 ms in the same builds. A takeover and the first commit are at least four writes in sequence.
 These changes were not measured separately, and the last row is a single run. The majority rule was not isolated again.
 
+## Round trips
+
+In virtual time, without R30, every store request took 50 ms. The slowest commit after a crash, divided by that, counts the requests in sequence. Each range covers six seeds, on three nodes with 256 shards.
+
+| Commits a second | 0.3.0 | This release |
+|---|---|---|
+| 100 | 3.7 to 6.1 | 3.9 to 6.4 |
+| 500 | 4.4 to 6.5 | 4.2 to 6.5 |
+| 5,000 | 4.3 to 6.9 | 4.7 to 6.6 |
+
+So the listing, the revision record and the majority rule add no round trip. R30 doubles those of each write, on a store with an `endpoint`. It stays, because a read
+[beside the write](bug-server-switch.md) can reach another server and confirm a lost commit. Whether it explains the whole difference was not measured.
+
 ## At 40,000 commits a second
 
-On an idle machine, `failover --duration 24s --warmup 20s` stalled for 7.8 to 11.8 s after its SIGKILL, against 1.2 to 1.4 s on 0.3.0, in three runs each. That build had R30 and still waited for
-whole listings. With the later fixes, the default `failover` stalled for at most 1.2 s, but one run had a p99 of 7.2 s ([figures](../docs/performance.md#one-machine)). The shorter schedule was not run again.
+A [second stall](bug-pack-rebuilds-stall-commits.md) of 7 to 12 s had another cause, and is fixed. The takeover's own stall is 1.5 to 1.6 s there, against 1.2 to 1.5 s on 0.3.0.
 
 ## Test
 
-None: the comparison needs real processes of both releases. `ManySeedsTest` and `StabilityTest` limit the stall to 1 s in virtual time.
+`TakeoverRoundTripTest` limits the count, and `SwitchedServerTest.writeNeedsOneRoundTrip` is expected to fail. `ManySeedsTest` and `StabilityTest` limit the stall to 1 s in virtual time.
