@@ -17,22 +17,21 @@ the node receives no shard, and after 10 s it is evicted.
 
 Counting such failures as a stalled log would have been shorter. But if all nodes lose one endpoint, they would evict each other, and their takeovers would fail.
 
-An independent review found three gaps, the first on real processes:
+An independent review found two gaps, the first on real processes:
 
 | Gap | Fix |
 |---|---|
 | The planner of an idle cluster polled no reports | A node with a fault sets a flag in its member entry, which starts the polls. It probes until the key is readable, and receives no idle shard meanwhile |
-| A node that could read its index but not write it kept its shards | It reports failing checkpoint writes of two shards, if it completes no checkpoint (`CheckpointWriteMonitor`). They count once the judging node has swapped a root, and has no such failure |
 | Failing listings, which stop no request, could evict all nodes but one | They evict only within the usual quarter of the leaders. Unreadable objects have no such limit, because their requests would fail without end |
 
 The first version of that limit failed: a report lapsed each minute, and the other node then seemed to be alone. The flag also let this rule evict nodes without any store before their own rule did, so it now skips them.
 
-**Still open.** A node that cannot write the checkpoints of only some shards keeps them, and so does one whose judge writes no checkpoint. No other node can test a write of a root without taking the shard.
-If that key failed for all nodes, an eviction would leave a working shard without a leader.
+**Still open.** A node that can read its index and only fails to write it keeps its shards. One attempt evicted a node whose checkpoints failed for two shards while the planner's succeeded, and passed the test.
+It was removed after a review: if those shards' keys fail for all nodes, no successor can swap their roots, and their commits stop. Telling the cases apart needs a trial write to another leader's root.
 
 ## Test
 
-`PartialStoreLossTest`. All six cases of one node failed without the fix. Two further cases show that a common loss moves no shard. Each gap has a case, and `nodeThatAloneCannotWriteOneRootLosesThatShard` is expected to fail.
+`PartialStoreLossTest`. All six cases of one node failed without the fix. Two further cases show that a common loss moves no shard. Each gap has a case, and `nodeThatAloneCannotWriteCheckpointsIsEvicted` is expected to fail.
 
 ## Cost
 

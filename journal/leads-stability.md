@@ -12,4 +12,4 @@
 | Calls starve in the client's window, in two ways | Virtual time | [Fixed](bug-backlog-starved-in-window.md) |
 | Block reads share a zone's permits with the marker checks | Virtual time | [Fixed](bug-block-reads-stall-zonal-log.md) |
 | One hung listing stalls a stream's readers | Virtual time | [Fixed](bug-gap-taken-for-end-of-log.md) |
-| A node that loses a part of the store is never evicted | Virtual time | [Fixed, except for the writes of single shards](bug-partial-store-loss.md) |
+| A node that loses a part of the store is never evicted | Virtual time | [Fixed for reads and listings](bug-partial-store-loss.md) |

@@ -10,6 +10,7 @@ import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.StoreRequest;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -86,6 +87,7 @@ class PartialStoreLossTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Only unreadable keys and the log are reported", withExceptions = AssertionError.class)
     void nodeThatAloneCannotWriteCheckpointsIsEvicted() {
         failRequests(request ->
                 request.sender().equals(cluster.getProcess(0)) && Loss.CHECKPOINT_WRITES.matchesRequest(request));
@@ -142,31 +144,22 @@ class PartialStoreLossTest {
         assertThat(cluster.countLedShards(plannerIndex)).isEqualTo(SHARD_COUNT);
     }
 
+    /** An eviction would leave these shards without a leader, although their commits need only the log. */
     @Test
-    void rootThatNoNodeCanWriteMovesNoShard() {
-        long takeoverCount = cluster.countTakeovers();
-        String rootKey = findRootKey(0);
-        failRequests(
-                request -> request.isWriteOf(KeyClass.ROOT) && request.key().equals(rootKey));
+    void shardPrefixesThatNoNodeCanWriteMoveNoShard() {
+        VirtualProcess leader = cluster.getProcess(0);
+        List<String> leaderIds = VirtualCluster.getLeaderIds(leader);
+        List<String> prefixes = IntStream.range(0, SHARD_COUNT)
+                .filter(shard -> leaderIds.get(shard).equals(leader.node.getId()))
+                .mapToObj(ShardLayout::getShardPrefix)
+                .toList();
+        failRequests(request -> Loss.CHECKPOINT_WRITES.matchesRequest(request)
+                && prefixes.stream().anyMatch(request.key()::startsWith));
 
         load.runFor(Duration.ofSeconds(45));
 
-        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "No other node can test a write of that root without taking the shard",
-            withExceptions = AssertionError.class)
-    void nodeThatAloneCannotWriteOneRootLosesThatShard() {
-        String rootKey = findRootKey(0);
-        failRequests(request -> request.sender().equals(cluster.getProcess(0))
-                && request.isWriteOf(KeyClass.ROOT)
-                && request.key().equals(rootKey));
-
-        load.runFor(Duration.ofSeconds(45));
-
-        assertThat(cluster.countLedShards(0)).isLessThan(SHARD_COUNT / 3);
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(1000);
+        assertThat(VirtualCluster.getLeaderIds(leader)).isEqualTo(leaderIds);
     }
 
     private int findPlannerIndex() {
@@ -175,12 +168,6 @@ class PartialStoreLossTest {
                 .filter(index -> cluster.getProcess(index).node.getId().equals(plannerId))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    /** Returns the root key of the first shard that node {@code index} leads. */
-    private String findRootKey(int index) {
-        VirtualProcess process = cluster.getProcess(index);
-        return ShardLayout.getRootKey(VirtualCluster.getLeaderIds(process).indexOf(process.node.getId()));
     }
 
     /** Creations still succeed, because an earlier rule of the cluster selects them. */

@@ -111,7 +111,7 @@ public final class Coordinator {
         view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
         reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, warmUp);
-        reports = new NodeReports(loop, timedStore.getKeyMonitor(), timedStore.getCheckpointMonitor());
+        reports = new NodeReports(loop, timedStore.getKeyMonitor());
         evictor = new Evictor(loop, view, membership.getHeartbeat(), reports);
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);

@@ -51,7 +51,6 @@ final class NodeReporter {
         if (logStallMillis > MAX_HEALTHY_STALL_MILLIS) {
             heartbeat.recordStall();
         }
-        store.getCheckpointMonitor().expireFailures(!ledShards.isEmpty());
         if (!isWarm) {
             boolean needsWarmUp =
                     isClusterIdle ? loop.getUptimeMillis() >= IDLE_WARM_UP_DELAY_MILLIS : ledShards.isEmpty();
@@ -91,8 +90,7 @@ final class NodeReporter {
 
     /** Returns whether {@link #createReport} names a part of the store that fails for this node. */
     boolean hasStoreFault() {
-        return !store.getKeyMonitor().getUnreadableKey().isEmpty()
-                || store.getCheckpointMonitor().areCheckpointsFailing();
+        return !store.getKeyMonitor().getUnreadableKey().isEmpty();
     }
 
     NodeReport createReport() {
@@ -103,7 +101,6 @@ final class NodeReporter {
                 .setWriting(store.isBusy())
                 .setExcessLogStallMs(Ints.saturatedCast(Math.max(0, logStallMillis - MAX_HEALTHY_STALL_MILLIS)))
                 .setUnreadableKey(store.getKeyMonitor().getUnreadableKey())
-                .setCheckpointsFailing(store.getCheckpointMonitor().areCheckpointsFailing())
                 .setWarm(isWarm)
                 .setSlowed(recentRate < MAX_SLOWED_SHARE * usualRate)
                 .build();

@@ -51,7 +51,7 @@ final class NodeReports {
         /** As an outlier that is not merely overloaded by its load. The rate of a saturated node can fall briefly. */
         long degradedMillis;
 
-        /** While it cannot read a key, or write checkpoints, and this node can. */
+        /** While it cannot read a key that this node can. */
         long partialStoreLossMillis;
 
         private NodeReport report = NodeReport.getDefaultInstance();
@@ -59,9 +59,6 @@ final class NodeReports {
         private long sendMillis = -POLL_INTERVAL_MILLIS;
         private long replyMillis = -MAX_AGE_MILLIS;
         private long lastSaturatedMillis;
-        /** The uptime of the first of its consecutive reports with {@code checkpoints_failing}, or the maximum value. */
-        private long checkpointFailureMillis = Long.MAX_VALUE;
-
         private boolean isPending;
         private boolean isProbing;
 
@@ -118,9 +115,6 @@ final class NodeReports {
                     report = response.getPeer().getReport();
                     replyMillis = loop.getUptimeMillis();
                     roundTripMillis = replyMillis - sendMillis;
-                    checkpointFailureMillis = report.getCheckpointsFailing()
-                            ? Math.min(checkpointFailureMillis, replyMillis)
-                            : Long.MAX_VALUE;
                     probeUnreadableKey();
                 }
             });
@@ -131,12 +125,12 @@ final class NodeReports {
         }
 
         boolean reportsStoreFault() {
-            return !getUnreadableKey().isEmpty() || report.getCheckpointsFailing();
+            return !getUnreadableKey().isEmpty();
         }
 
         /** A leader needs no listing to serve its requests. */
         boolean failsOnlyListings() {
-            return UnreadableKeyMonitor.isPrefix(getUnreadableKey()) && !report.getCheckpointsFailing();
+            return UnreadableKeyMonitor.isPrefix(getUnreadableKey());
         }
 
         private void probeUnreadableKey() {
@@ -164,9 +158,7 @@ final class NodeReports {
             long delayMillis = getDelayMillis() - (report.getWriting() ? 0 : report.getStoreWriteMs());
             boolean isOutlier = hasLoad && isCurrent() && exceedsPeers(delayMillis, Entry::getDelayMillis);
             boolean isOverloaded = hasLoad && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS;
-            boolean hasPartialStoreLoss = isCurrent()
-                    && (getUnreadableKey().equals(readableKey)
-                            || checkpointMonitor.hasSucceededSince(checkpointFailureMillis));
+            boolean hasPartialStoreLoss = isCurrent() && getUnreadableKey().equals(readableKey);
             // On hosts that other programs keep busy, even idle nodes wait.
             boolean isCalm = isCurrent()
                     && report.getWarm()
@@ -187,14 +179,12 @@ final class NodeReports {
 
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
-    private final CheckpointWriteMonitor checkpointMonitor;
     private final Map<String, Entry> entries = new TreeMap<>();
     private long lastUpdateMillis;
 
-    NodeReports(ControlLoop loop, UnreadableKeyMonitor keyMonitor, CheckpointWriteMonitor checkpointMonitor) {
+    NodeReports(ControlLoop loop, UnreadableKeyMonitor keyMonitor) {
         this.loop = loop;
         this.keyMonitor = keyMonitor;
-        this.checkpointMonitor = checkpointMonitor;
     }
 
     /** Polls the reporting nodes if that is due. Without {@code isNeeded}, it forgets all nodes. */

@@ -26,7 +26,6 @@ public final class TimedStore extends ForwardingObjectStore {
 
     private final ControlLoop loop;
     private final UnreadableKeyMonitor keyMonitor;
-    private final CheckpointWriteMonitor checkpointMonitor;
     private final OvertakingDetector overtaking = new OvertakingDetector(0);
 
     // Guarded by this.
@@ -40,11 +39,6 @@ public final class TimedStore extends ForwardingObjectStore {
         super(store);
         this.loop = loop;
         keyMonitor = new UnreadableKeyMonitor(store, loop);
-        checkpointMonitor = new CheckpointWriteMonitor(loop);
-    }
-
-    CheckpointWriteMonitor getCheckpointMonitor() {
-        return checkpointMonitor;
     }
 
     UnreadableKeyMonitor getKeyMonitor() {
@@ -114,7 +108,6 @@ public final class TimedStore extends ForwardingObjectStore {
         long startMillis = loop.getUptimeMillis();
         write.thenAccept(result -> {
             addSample(startMillis, byteCount, result);
-            checkpointMonitor.recordWrite(key, result);
             if (result instanceof WriteResult.Unknown) {
                 keyMonitor.recordFailure(key);
             }
