@@ -148,6 +148,15 @@ def test_polars_reads_empty_list_of_lists(database: varve.Database) -> None:
     assert database.get_snapshot().read_table("events").to_polars().to_dicts() == [{"x": []}]
 
 
+def test_refuses_arrow_table_whose_index_is_only_metadata(database: varve.Database) -> None:
+    frame = pd.DataFrame({"x": [1, 2]}, pd.RangeIndex(101, 103, name="id"))
+    with pytest.raises(ValueError, match="index 'id'"):
+        database.get_table("events").append(pa.Table.from_pandas(frame))
+    database.get_table("events").append(pa.Table.from_pandas(frame, preserve_index=True))
+    database.get_table("events").append(pa.Table.from_pandas(frame.reset_index()))
+    assert database.sql("SELECT id FROM events").to_arrow()["id"].to_pylist() == [101, 102] * 2
+
+
 def test_dictionary_of_series_keeps_its_index(database: varve.Database) -> None:
     totals = pd.Series([1, 2], pd.Index(["Lima", "Oslo"], name="city"))
     with pytest.raises(ValueError, match="'count' has another index"):

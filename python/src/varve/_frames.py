@@ -21,7 +21,7 @@ _TIME_UNITS = ("[s]", "[ms]", "[us]", "[ns]")
 
 def convert_to_arrow(frame: Frame) -> pa.Table | pa.RecordBatch:
     if isinstance(frame, pa.Table | pa.RecordBatch):
-        return frame
+        return _check_range_index(frame)
     if _is_instance(frame, "pandas", "DataFrame"):
         columns = _list_index_columns(frame) + list(frame.items())
     elif _is_instance(frame, "polars", "DataFrame"):
@@ -30,7 +30,7 @@ def convert_to_arrow(frame: Frame) -> pa.Table | pa.RecordBatch:
         columns = [(str(name), _convert_column(str(name), values)) for name, values in frame.items()]
         columns = _list_series_index_columns(frame, dict(columns)) + columns
     else:
-        return pa.table(frame)
+        return _check_range_index(pa.table(frame))
     return pa.table(
         [_convert_column(str(name), values) for name, values in columns], [str(name) for name, _ in columns]
     )
@@ -41,6 +41,18 @@ def omit_series_index(frame: Frame, rows: pa.Table | pa.RecordBatch) -> pa.Table
     if not isinstance(frame, Mapping) or len(frame) == rows.num_columns:
         return None
     return rows.select(range(rows.num_columns - len(frame), rows.num_columns))
+
+
+def _check_range_index(rows: pa.Table | pa.RecordBatch) -> pa.Table | pa.RecordBatch:
+    """pyarrow keeps a RangeIndex of pandas as metadata, which no sort or slice of `rows` updates."""
+    for index in (rows.schema.pandas_metadata or {}).get("index_columns", []):
+        name = index.get("name") if isinstance(index, dict) else None
+        if name not in (None, "") and str(name).lower() not in map(str.lower, rows.schema.names):
+            raise ValueError(
+                f"The pandas index '{name}' is only in the table's metadata; call to_pandas() or "
+                "from_pandas(preserve_index=True) to store it, or replace_schema_metadata() to omit it"
+            )
+    return rows
 
 
 def _is_instance(value: object, module_name: str, class_name: str) -> bool:

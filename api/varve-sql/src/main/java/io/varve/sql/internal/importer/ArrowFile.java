@@ -16,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowFileReader;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -32,6 +34,7 @@ final class ArrowFile implements SourceFile {
     private final TableSchema schema;
     private final List<SourceColumn> columns;
     private final String relation;
+    private final Optional<String> pandasMetadata;
 
     ArrowFile(SqlSession session, Path path) throws IOException {
         this.session = session;
@@ -41,6 +44,15 @@ final class ArrowFile implements SourceFile {
             fields = reader.getVectorSchemaRoot().getSchema().getFields();
             schema = ArrowRows.inferSchema(reader.getVectorSchemaRoot().getSchema(), reader);
             ArrowReaders.checkByteOrder(channel, reader);
+            pandasMetadata = Optional.ofNullable(
+                    reader.getVectorSchemaRoot().getSchema().getCustomMetadata().get("pandas"));
+            if (reader instanceof ArrowFileReader file) {
+                long dataEnd = file.getRecordBlocks().stream()
+                        .mapToLong(block -> block.getOffset() + block.getMetadataLength() + block.getBodyLength())
+                        .max()
+                        .orElse(0);
+                ConcatenatedFiles.checkSingleFile(path, "ARROW1", dataEnd, ArrowReaders::isFooter);
+            }
         }
         columns = schema.columns().stream()
                 .map(column -> SourceColumn.ofTyped(column.name(), ValueSql.ofColumn(column)))
@@ -56,6 +68,11 @@ final class ArrowFile implements SourceFile {
     @Override
     public List<SourceColumn> getColumns() {
         return columns;
+    }
+
+    @Override
+    public Optional<String> readPandasMetadata() {
+        return pandasMetadata;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.varve.sql.internal.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteSource;
 import com.google.common.io.LittleEndianDataInputStream;
 import io.varve.table.TableException;
 import java.io.IOException;
@@ -43,6 +44,16 @@ final class ArrowReaders {
     static void checkByteOrder(SeekableByteChannel channel, ArrowReader reader) throws IOException {
         if (readSchemaMessage(channel, reader).endianness() != Endianness.Little) {
             throw new TableException("the Arrow data is big-endian; expected little-endian");
+        }
+    }
+
+    static boolean isFooter(ByteSource bytes) {
+        try {
+            return Footer.getRootAsFooter(ByteBuffer.wrap(bytes.read())).schema() != null;
+        } catch (IndexOutOfBoundsException e) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

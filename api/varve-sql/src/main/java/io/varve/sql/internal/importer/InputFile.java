@@ -78,8 +78,8 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
             SourceFile source = switch (format) {
                 case CSV -> new CsvFile(session, path, options);
                 case JSON, JSONL -> new JsonFile(session, path);
-                case PARQUET -> new ParquetFile(session, path);
-                case ARROW -> new ArrowFile(session, path);
+                case PARQUET -> RangeIndexFile.addIndex(session, new ParquetFile(session, path));
+                case ARROW -> RangeIndexFile.addIndex(session, new ArrowFile(session, path));
             };
             Set<String> names = new TreeSet<>(Column.NAME_ORDER);
             for (SourceColumn column : source.getColumns()) {

@@ -93,6 +93,14 @@ final class ParquetFile implements SourceFile {
     }
 
     @Override
+    public Optional<String> readPandasMetadata() {
+        return session.query(
+                "SELECT TRY(decode(value)) FROM parquet_kv_metadata(%s) WHERE key = 'pandas'"
+                        .formatted(SqlText.quoteInputPath(path)),
+                result -> Optional.ofNullable(result.next() ? result.getString(1) : null));
+    }
+
+    @Override
     public void checkValues() throws IOException {
         durations.fields().forEach(field -> ArrowFile.checkExtensionTypes(field.getName(), field));
         ParquetPages.verifyChecksums(path);

@@ -21,6 +21,11 @@ interface SourceFile {
         return false;
     }
 
+    /** Returns the JSON text with which pandas describes its frame. */
+    default Optional<String> readPandasMetadata() {
+        return Optional.empty();
+    }
+
     /** Returns a relation with the file's rows, in order, for use in one query. */
     String openRelation();
 
