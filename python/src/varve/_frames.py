@@ -5,9 +5,9 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from varve._objects import convert_objects
+from varve._types import has_infinite_time
 
 if TYPE_CHECKING:
     import pandas
@@ -160,7 +160,7 @@ def _convert_polars_column(name: str, values: "polars.Series") -> pa.Array | pa.
         return convert_objects(name, values.to_list())
     if polars.Object in polars.datatypes.unpack_dtypes(values.dtype):
         raise TypeError(f"No column type holds column '{name}' of dtype {values.dtype}")
-    return values.to_arrow()
+    return _check_finite_times(name, values.to_arrow())
 
 
 def _convert_numpy_column(name: str, values: Frame) -> pa.Array | pa.ChunkedArray:
@@ -175,11 +175,9 @@ def _convert_numpy_column(name: str, values: Frame) -> pa.Array | pa.ChunkedArra
 
 
 def _check_finite_times(name: str, array: pa.Array) -> pa.Array:
-    """NumPy has no infinite time, but its extremes have the bits of DuckDB's. Nodes check those in nanoseconds."""
-    if pa.types.is_date32(array.type) or (pa.types.is_timestamp(array.type) and array.type.unit != "ns"):
-        infinity = (1 << array.type.bit_width - 1) - 1
-        if {infinity, -infinity} & set(pc.min_max(array.view(f"int{array.type.bit_width}")).as_py().values()):
-            raise ValueError(
-                f"Column '{name}' has the first or the last time of {array.type}, which SQL would read as an infinity"
-            )
+    """NumPy and polars have no infinite time, but their extremes have its bits. Nodes check those in nanoseconds."""
+    if getattr(array.type, "unit", None) != "ns" and has_infinite_time(array):
+        raise ValueError(
+            f"Column '{name}' has the first or the last time of {array.type}, which SQL would read as an infinity"
+        )
     return array

@@ -83,6 +83,14 @@ def list_intervals(array: pa.Array | pa.ChunkedArray) -> list[pa.MonthDayNano]:
     return [interval for leaf in leaves for interval in leaf.to_pylist() if interval is not None]
 
 
+def has_infinite_time(array: pa.Array) -> bool:
+    """Returns whether `array` has a date or a timestamp with the bits of one of DuckDB's infinities."""
+    if not (pa.types.is_date32(array.type) or pa.types.is_timestamp(array.type)):
+        return False
+    infinity = (1 << array.type.bit_width - 1) - 1
+    return bool({infinity, -infinity} & set(pc.min_max(array.view(f"int{array.type.bit_width}")).as_py().values()))
+
+
 def estimate_null_bytes(source: pa.DataType) -> int:
     """Returns about the size of one null in an array of the type `source`."""
     if isinstance(source, pa.FixedSizeListType):

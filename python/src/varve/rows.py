@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from varve._types import cast_columns, iterate_leaves, list_intervals, map_leaf_types
+from varve._types import cast_columns, has_infinite_time, iterate_leaves, list_intervals, map_leaf_types
 
 if TYPE_CHECKING:
     import pandas
@@ -33,6 +33,7 @@ class Rows:
         """A column gets an Arrow dtype if NumPy would round its values, or confuse a NaN with a null."""
         import pandas
 
+        _refuse_infinite_times(self._table)
         table = cast_columns(_convert_intervals(self._table), lambda type_: map_leaf_types(type_, lambda leaf: leaf))
         arrow_types = {column.type for column in table.columns if _needs_arrow_dtype(column)}
         # pyarrow selects dtypes by name, and would cast columns that share a name to one type.
@@ -45,6 +46,7 @@ class Rows:
         """Raises `ValueError` for a value that polars cannot hold."""
         import polars
 
+        _refuse_infinite_times(self._table)
         table = _convert_intervals(self._table)
         for name, column in zip(table.column_names, table.columns, strict=True):
             if _has_repeated_field_name(column.type):
@@ -58,6 +60,15 @@ class Rows:
                     # polars turns 24:00:00 into a null.
                     leaf.validate(full=True)
         return polars.DataFrame(cast_columns(table, _get_polars_type))
+
+
+def _refuse_infinite_times(table: pa.Table) -> None:
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        if any(map(has_infinite_time, iterate_leaves(column))):
+            raise ValueError(
+                f"Column '{name}' has an infinite time, which a data frame would make finite; "
+                "replace it in the query, or use to_arrow"
+            )
 
 
 def _get_polars_type(source: pa.DataType) -> pa.DataType:

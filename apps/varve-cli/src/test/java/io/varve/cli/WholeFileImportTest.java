@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import stores all rows and columns of a Parquet or an Arrow file, or fails. */
 class WholeFileImportTest extends TableCommandTestBase {
@@ -46,6 +47,19 @@ class WholeFileImportTest extends TableCommandTestBase {
     @Test
     void refusesRangeIndexThatDiffersFromColumnOfItsName() throws IOException {
         assertRefused(importResource("range_index_conflict.parquet"), "'id' have one name and different values");
+    }
+
+    @Test
+    void keepsUnitOfUnnamedDuration() throws IOException {
+        importResource("unnamed_duration.parquet").assertExitCode(0);
+        assertThat(queryRows("FROM t")).isEqualTo("[[1,'00:00:05']]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Arrow's reader cannot append to such a dictionary", withExceptions = AssertionError.class)
+    void readsDictionaryDeltaOfLargeLists() throws IOException {
+        importResource("large_list_delta.arrows").assertExitCode(0);
+        assertThat(queryRows("SELECT v[1] FROM t")).isEqualTo("[[0],[1],[0],[1],[2],[3]]");
     }
 
     private static void assertRefused(CommandResult result, String message) {

@@ -75,7 +75,6 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
     private final String topic;
     private Map<String, Long> storedOffsets = new HashMap<>();
     private long topicIdHash;
-    private boolean hasCheckedStoredTopicId;
 
     private KafkaToTable(Database database, Consumer<byte[], byte[]> consumer, Admin admin, String topic) {
         this.database = database;
@@ -218,7 +217,6 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
             storedOffsets = readStoredOffsets();
         }
         checkTopicId(getStoredOffset(TOPIC_ID_PREFIX + topic));
-        hasCheckedStoredTopicId = true;
         for (TopicPartition partition : consumer.assignment()) {
             String name = getOffsetName(partition);
             // With the epoch, the next poll fails if an unclean leader election has truncated the stored records.
@@ -230,8 +228,7 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
 
     /** Offsets without a topic id can be the rest of an unfinished reset, and would skip records of the new topic. */
     private void checkNoUnidentifiedOffsets() {
-        if (!hasCheckedStoredTopicId
-                && storedOffsets.keySet().stream().anyMatch(name -> !name.startsWith(TOPIC_ID_PREFIX))) {
+        if (storedOffsets.keySet().stream().anyMatch(name -> !name.startsWith(TOPIC_ID_PREFIX))) {
             throw new IllegalStateException(
                     "The stored offsets have no topic id, and may belong to another topic named '%1$s'. To copy this one from its start, set the offsets %1$s/* and %2$s%1$s/* to 0. To continue from them, set %3$s%1$s to %4$s"
                             .formatted(topic, EPOCH_PREFIX, TOPIC_ID_PREFIX, topicIdHash));

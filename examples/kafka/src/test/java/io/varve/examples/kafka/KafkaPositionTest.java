@@ -200,18 +200,31 @@ class KafkaPositionTest {
     }
 
     @Test
-    void runningConsumerStoresResetEpochAndTopicIdAgain() {
+    void runningConsumerStoresResetEpochAgain() {
         writeTransaction(1, true);
         try (JavaProcess consumer = startConsumer()) {
             waitForOffset(consumer, 2);
-            for (String name : List.of("leader-epoch:" + topic + "/0", "topic-id:" + topic)) {
-                resetOffset(name);
-                Polling.waitUntil(name, TIMEOUT, () -> {
-                    consumer.checkAlive();
-                    writeTransaction(1, true);
-                    return database.getSnapshot().getOffset(name) > 0;
-                });
-            }
+            String name = "leader-epoch:" + topic + "/0";
+            resetOffset(name);
+            Polling.waitUntil(name, TIMEOUT, () -> {
+                consumer.checkAlive();
+                writeTransaction(1, true);
+                return database.getSnapshot().getOffset(name) > 0;
+            });
+        }
+    }
+
+    @Test
+    void runningConsumerRefusesRestoredOffsetsWithoutTopicId() {
+        long version =
+                database.newCommit().advanceOffset(topic + "/0", 0, 10).commit().version();
+        resetOffset(topic + "/0");
+        writeTransaction(25, true);
+        try (JavaProcess consumer = startConsumer()) {
+            waitForOffset(consumer, 26);
+            database.newRestore(version).commit();
+            assertThat(consumer.waitForExit(TIMEOUT)).isOne();
+            assertThat(consumer.readLogTail()).contains("may belong to another topic");
         }
     }
 

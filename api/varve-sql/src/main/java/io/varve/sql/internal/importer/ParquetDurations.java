@@ -1,5 +1,6 @@
 package io.varve.sql.internal.importer;
 
+import com.google.common.base.Strings;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.SqlText;
 import io.varve.sql.internal.query.ValueSql;
@@ -31,9 +32,10 @@ record ParquetDurations(List<Field> fields) {
     }
 
     /** Returns {@code value} with an INTERVAL for each duration in the column {@code name}. */
-    ValueSql convertColumn(String name, ValueSql value) {
+    ValueSql convertColumn(String name, int index, ValueSql value) {
+        // DuckDB names an unnamed column after its index.
         return fields.stream()
-                .filter(field -> name.equals(field.getName()))
+                .filter(field -> name.equals(Strings.isNullOrEmpty(field.getName()) ? "C" + index : field.getName()))
                 .findFirst()
                 .map(field -> new ValueSql(convertValue(name, value, field), convertType(value.type(), field)))
                 .orElse(value);

@@ -38,7 +38,8 @@ final class ParquetFile implements SourceFile {
         durations = ParquetDurations.readFooter(session, path);
         for (Column column : typedColumns) {
             ValueSql value = schema.hasInt96(columns.size()) ? convertInt96(column) : ValueSql.ofColumn(column);
-            columns.add(SourceColumn.ofTyped(column.name(), durations.convertColumn(column.name(), value)));
+            columns.add(
+                    SourceColumn.ofTyped(column.name(), durations.convertColumn(column.name(), columns.size(), value)));
         }
     }
 
