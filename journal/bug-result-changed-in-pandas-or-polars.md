@@ -8,6 +8,9 @@ DuckDB exports unnamed fields with the empty name. It also exports a `HUGEINT` a
 
 **Fix.** `to_pandas` converts under numbered names, and restores the names afterwards. `to_polars` raises `ValueError` for the other two.
 
+**Infinities.** A third independent test of the clients saw `to_pandas` return `infinity` as the year 294247. Neither library has an infinite time, so both
+conversions now refuse one, and an append refuses the last time of polars, as it did for NumPy.
+
 **Test.** `test_results.py`.
 
-**Cost.** `to_polars` reads each decimal column once more. Speed was not measured.
+**Cost.** Both read each column of times once more, and `to_polars` each of decimals. Speed was not measured.
