@@ -97,6 +97,17 @@ class SwitchedServerTest {
         assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1))).failsWithin(1, TimeUnit.SECONDS);
     }
 
+    /** A takeover and its first commit are at least four writes in sequence, so this lengthens each failover. */
+    @Test
+    @ExpectedToFail(value = "R30 reads the marker after each write", withExceptions = AssertionError.class)
+    void writeNeedsOneRoundTrip() {
+        Gateway connection = new Gateway(original);
+        connection.holdsMarkerReads = true;
+        gateway.leasedConnection = connection;
+
+        assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1))).isDone();
+    }
+
     @Test
     @ExpectedToFail(value = "The read of the marker reaches the right server", withExceptions = AssertionError.class)
     void gatewayThatAlternatesWithinAConnectionConfirmsNoWrite() {
