@@ -46,3 +46,7 @@ has them. So a program that reads its pages late still gets each version once. E
 
 `nextPollReturnsVersionsAfterTimeoutOfCombinedFuture` fails without this in all five forms. `composedPollsReturnEachVersionOnce` covers late reads.
 The cost: with a combined future, `getLastVersion` and the next poll do not advance until the list is read. A function of the caller that reads the list has received its versions, even if its result is then discarded.
+
+**Two cases are open.** An independent review passed a stage of the poll to `allOf`. If that stage's function reads the list, the feed cannot tell a mapping from processing, which must not be repeated.
+If the stage completed before `allOf` was called, it gets no dependent, and counts as received. Ignoring unread stages would fix that, but a loop such as `pollAsync().thenRun(...)` would never advance. It was not built.
+Both have a test that is expected to fail.

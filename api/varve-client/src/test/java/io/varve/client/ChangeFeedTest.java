@@ -15,11 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     @Test
@@ -175,6 +177,38 @@ class ChangeFeedTest {
 
             assertThat(next.join()).extracting(VersionInfo::version).containsExactly(1L, 2L);
             assertThat(count.join()).isZero();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "The stage's function has read the page", withExceptions = AssertionError.class)
+    void nextPollReturnsVersionsThatCombinedStageHasMapped() throws InterruptedException {
+        verifyCombinedStage(poll -> poll.thenApply(List::size), /* isPageEarly= */ false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A completed stage gets no dependent from allOf", withExceptions = AssertionError.class)
+    void nextPollReturnsVersionsOfStageThatIsCombinedLate() throws InterruptedException {
+        verifyCombinedStage(poll -> poll.exceptionally(error -> List.of()), /* isPageEarly= */ true);
+    }
+
+    private static void verifyCombinedStage(
+            Function<CompletableFuture<List<VersionInfo>>, CompletableFuture<?>> stageFactory, boolean isPageEarly)
+            throws InterruptedException {
+        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+        try (VarveClient client = connectClient(callbacks)) {
+            ChangeFeed feed = client.getDatabase("acme").watch(0);
+            CompletableFuture<?> stage = stageFactory.apply(feed.pollAsync());
+            if (isPageEarly) {
+                callbacks.take().run();
+            }
+            CompletableFuture<Void> combined = CompletableFuture.allOf(stage, new CompletableFuture<>());
+            assertThatThrownBy(() -> combined.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            if (!isPageEarly) {
+                callbacks.take().run();
+            }
+
+            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(1L, 2L);
         }
     }
 
