@@ -104,7 +104,10 @@ final class RedactionTest extends StreamTestBase {
         first.commitBlock(ERASING_SHARD);
         reader.connection.holdRequests("get log/.*");
         CompletableFuture<Void> walk = replica.catchUp();
+        // A later section that is not redacted would reveal the omission too.
+        first.stepDown(ERASING_SHARD);
         runSeconds(1);
+        second.takeOver(ERASING_SHARD);
         assertThat(replica.getEndPosition()).isEqualTo(earlierPosition);
         redactAfterCheckpoint();
         reader.connection.releaseRequests();
