@@ -9,4 +9,5 @@
 | A message without memory ends its stream, and leaves the other requests on it uncertain | Read the code. The 8 commits above were unary calls, met this 32 times, and each committed | That outcome is true and documented, and a re-send settles it |
 | `fsck` leaves a table at its first new object, so a repack hides older damage | `FsckTest.reportsDamagedBlockAfterChangeOfSnapshot` | Not by a repack, but [by a removal](bug-fsck-missed-removed-block.md) |
 | Nested backups on `file://` delete each other's objects | Real processes: four backups inside another backup, three inside the running store, and then a second run of the outer one | All eight were restored without an error, and `fsck` passed. A destination that contains the store was refused |
+| TLS fails under load | `bench failover --tls` at only 200 commits/s, once, with a pause, a stop and a kill | All 9,025 measured commits were acknowledged, no read failed, and the verification passed |
 | The rebuilding of a pack waits behind merges whose writes hang | Read the code | It needs the whole stage held by hanging writes, and ends with that fault. Not run |
