@@ -15,6 +15,7 @@ import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.Requests;
+import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.FailureCode;
@@ -57,6 +58,8 @@ public final class Node implements RequestHandler, MonitoredNode {
     private final PeerVerifier peerVerifier;
     private final StoreAliases aliases;
     private final IdentityCheck identityCheck;
+    private final Transport transport;
+    private final boolean hasLogStores;
     private final int shardCount;
     private final String storeUri;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -69,6 +72,8 @@ public final class Node implements RequestHandler, MonitoredNode {
             String fingerprint) {
         shardCount = identity.shardCount();
         storeUri = options.storeUri();
+        transport = runtime.dataTransport();
+        hasLogStores = !options.engineOptions().logStores().isEmpty();
         int requestedCount = options.shardCount().orElse(shardCount);
         checkArgument(
                 requestedCount == shardCount,
@@ -239,6 +244,9 @@ public final class Node implements RequestHandler, MonitoredNode {
     public CompletableFuture<Void> shutDown() {
         coordinator
                 .leaveCluster()
+                .thenCompose(hasActivePeer -> hasActivePeer && hasLogStores
+                        ? SuccessorCheck.confirmSuccessor(transport, getStatus())
+                        : CompletableFuture.completedFuture(hasActivePeer))
                 .thenCompose(hasSuccessor -> streams.shutDown(hasSuccessor))
                 .thenCompose(ignored -> streams.needsZones()
                         ? CompletableFuture.allOf()

@@ -86,6 +86,42 @@ class CleanStopTest extends ScenarioTestBase {
         assertStopReportsNeedForZones();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void stopBeforeTakeoverReportsTheLogOfAKilledNode(int index) {
+        SimulatedZones zones = cluster.addZones(() -> LatencyProfile.EXPRESS);
+        restartCluster();
+        await(newCommit(database, "a").commitAsync());
+        SimulatedProcess survivor = cluster.getNodes().get(index);
+        Node node = cluster.getNode(survivor);
+
+        cluster.getNodes().stream().filter(process -> !process.equals(survivor)).forEach(SimulatedProcess::kill);
+        survivor.terminate();
+        runSeconds(30);
+
+        assertThat(survivor.isAlive()).isFalse();
+        if (!node.needsZones()) {
+            IntStream.range(0, SimulatedZones.URIS.size()).forEach(zones::emptyZone);
+        }
+        restartCluster();
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void nodeWithRunningPeersNeedsNoZones() {
+        cluster.addZones(() -> LatencyProfile.EXPRESS);
+        restartCluster();
+        await(newCommit(database, "a").commitAsync());
+        SimulatedProcess process = cluster.getNodes().get(0);
+        Node node = cluster.getNode(process);
+
+        process.terminate();
+        runSeconds(15);
+
+        assertThat(process.isAlive()).isFalse();
+        assertThat(node.needsZones()).isFalse();
+    }
+
     private void assertStopReportsNeedForZones() {
         List<Node> nodes = cluster.getNodes().stream().map(cluster::getNode).toList();
         cluster.getNodes().forEach(SimulatedProcess::terminate);
