@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FilesystemObjectStoreTest {
     @TempDir
@@ -59,6 +61,19 @@ class FilesystemObjectStoreTest {
 
         assertThat(FingerprintedStore.readWriteTime(store, "cluster").join().orElseThrow())
                 .isAfterOrEqualTo(creationTime);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The fingerprint needs the id file, which release 0.3.0 did not write",
+            withExceptions = AssertionError.class)
+    void directoryOfAnEarlierReleaseHasAFingerprint() throws IOException {
+        createObject("cluster");
+        Files.delete(directory.resolve(RootIdentity.ID_FILE_NAME));
+
+        try (ObjectStore reader = new FilesystemObjectStore(directory)) {
+            assertThat(FingerprintedStore.readFingerprint(reader, "cluster")).succeedsWithin(Duration.ofSeconds(30));
+        }
     }
 
     @Test
