@@ -10,3 +10,4 @@
 | A first run that fails already records its source in the destination | Read `BackupHead` | Intended: the next run reuses its objects, so it must have the same source. The error names `--adopt` |
 | The `restore` marker stays in the store of a node that won the race | `ClusterBackupTest.restoreThatLosesToANodeLeavesNoMarker` | Already fixed |
 | A lost key reads as committed after a drop or a re-creation | `RestoredOutcomeTest.lostKeyStaysCancelledAfterDropAndCreation` | Already fixed |
+| Deletions outrun the backup of a database | 3,000 commits, then ten a second, with a checkpoint every 200 ms and 100 ms for each read, in virtual time | Not reproduced: the backup ended within 4 s. An index above its cache of 64 MiB was not tried, and the manual still names the limit of 100 attempts |

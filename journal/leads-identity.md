@@ -14,3 +14,4 @@
 | The markers of killed nodes, and the records of clean stops, are never deleted | Read the code | True, and kept. Each is one byte without user data. A paused node looks killed, and would refuse its store for good without its marker |
 | A hang of the key `cluster` withholds all replies after a silence | Read `VerifiedServer` | Each further request starts another check, so only a key that fails every read does that. The server's identity is then unknown |
 | overlayfs and FUSE can change inode numbers | Not tested: no test mounts a volume | By the code, the store would then fail with an error until a restart |
+| Raising the generation at a stop lets two endpoint lists be accepted again | Real processes, restarted with the list that had won. Restarting with the other, as the first reproduction can, is refused | Only one list was accepted, and none of 16 databases lost a commit |
