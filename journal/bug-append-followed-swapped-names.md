@@ -29,7 +29,6 @@ valid appends that begin just after a swap. The client's clock now decides withi
 | Before the first read of a large Java append, an appender, an upserter, a replacer or a transaction's writer | They use the small append's check, `NameResolver` |
 | With a client's clock that is ahead or behind | The reply has the leader's time. A client whose clock contradicts it takes the earliest start that is possible |
 | With a leader of 0.3.0, which ignores the age | Its reply lacks that time, and the client's clock decides |
-| By a first append whose start version has expired | Each name then denotes the column that was created with it |
 | While a small Python append waited for capacity | The time and the cached schema are taken before that wait |
 
 **Why no rule is exact.** Take two runs in which the leader sees the same messages at the same times, and the client has the same readings of its clocks. In the
@@ -40,8 +39,8 @@ not redirected. The rule is right whenever the clocks are. Always taking the ear
 A step of the leader's clock is the same case.
 
 **Still open.** A restore can bring back the remembered metadata with its count. Catching that needs the commit to name a version of the table, and so a read before
-each new writer's first append; that was not built. If the start version has expired, only the remembered or the original names are known. Refusing whenever those
-differ from the current ones at all would fail valid appends beside every expiry on a table with an old rename. In each case the change overlaps the call, and the result is that of an append just after it.
+each new writer's first append; that was not built. If the start version has expired, only the remembered names are known, and a first append has none. Assuming the columns' original names was tried and
+undone: a review showed that an expiry alone then failed valid appends to a table that had ever reused a name. No retained version tells that case from a swap during the call. In each case the change overlaps the call, and the result is that of an append just after it.
 
 **Test.** `NameSwapTest`, `RunningWriteTest`, `test_schema_changes.py`, `SnapshotTest.selectsVersionByAge` and `reportsTimeOfAge`. Two cases of `NameSwapTest` and one of
 `test_start_time_is_not_late_after_slow_request` are expected to fail.

@@ -9,6 +9,9 @@ shortest text. A `DECIMAL(10,2)` refused it. An import stores 0.1 in both.
 although an import stores 1048576.1. The lead was at first dismissed, because [such a change](bug-upsert-missed-keys-of-earlier-import.md) had made upserts
 miss keys. But only appends use this conversion.
 
+**Review.** The `FLOAT` 1234.56 thus is stored as its exact value 1234.56005859375, or refused. Using the shortest text for it too was tried and undone, because
+`test_every_pair_of_types` then found that 1234567.125 lost digits.
+
 **Test.** `test_float_gains_no_digits_in_decimal`.
 
 **Cost.** The same float can give another decimal than with 0.3.0. Speed was not measured.

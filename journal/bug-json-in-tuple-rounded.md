@@ -7,6 +7,8 @@ within a tuple, as from `list_zip`, or beside a `VARIANT`. The `FLOAT` 0.1 print
 
 **Fix.** `ColumnType.parseQueryType` gives the structure of such a type, and only the `VARIANT` itself is left to DuckDB. A struct with a `VARIANT` now also keeps the order of its fields.
 
+**Review.** The first version printed a tuple as a struct if it was a map's key, which an independent review found.
+
 **Test.** `ExactImportTest.keepsAllDigitsOfJsonInTupleOrBesideVariant`.
 
 **Cost.** One public method. Speed was not measured.

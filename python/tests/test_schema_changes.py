@@ -176,12 +176,14 @@ def test_refuses_append_that_waited_for_capacity_during_swap(
     assert read_first_column(database) == [1, 5]
 
 
-def test_refuses_first_append_during_swap_and_expiry(
+def test_expiry_fails_no_first_append_after_swap(
     cluster: LocalCluster, database: varve.Database, delay_append: AppendDelayer
 ) -> None:
-    delay_append("begin_run", [*SWAP, "expire"])
-    with varve.connect(cluster.endpoints) as client, pytest.raises(varve.RejectedError, match="took the name 'A'"):
-        client.get_database(database.name).get_table("events").append({"A": [3]})
+    change_columns(cluster, database, SWAP)
+    delay_append("begin_run", ["add-column d=BIGINT", "expire"])
+    with varve.connect(cluster.endpoints) as client:
+        client.get_database(database.name).get_table("events").append({"b": [3]})
+    assert read_first_column(database) == [1, 3]
 
 
 def test_running_append_notices_swap_back_to_cached_schema(

@@ -312,7 +312,7 @@ class Append:
             version = await self._find_start_version()
             return await self._read_table(version) if version < self._state.version else self._state
         except VersionExpiredError:
-            return self._cached_state
+            return self._cached_state if self._cached_state.metadata else self._state
         except (NotFoundError, InvalidRequestError):
             # No typed table had this name then.
             return _TableState()

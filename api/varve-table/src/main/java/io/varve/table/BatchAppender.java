@@ -79,7 +79,12 @@ final class BatchAppender {
         Run run;
         try (BufferAllocator allocator = new RootAllocator()) {
             run = new Run(
-                    job, options, resolver, target, BlockBuilder.encodeBlocks(rows, target.storedColumns(), allocator));
+                    job,
+                    options,
+                    resolver,
+                    target,
+                    target.equals(rememberedTarget),
+                    BlockBuilder.encodeBlocks(rows, target.storedColumns(), allocator));
         }
         return run.sendCommit(target, null);
     }
@@ -98,13 +103,21 @@ final class BatchAppender {
         private final WriteOptions options;
         private final NameResolver resolver;
         private final AppendTarget firstTarget;
+        private final boolean isRemembered;
         private final List<EncodedBlock> blocks;
 
-        Run(Job job, WriteOptions options, NameResolver resolver, AppendTarget firstTarget, List<EncodedBlock> blocks) {
+        Run(
+                Job job,
+                WriteOptions options,
+                NameResolver resolver,
+                AppendTarget firstTarget,
+                boolean isRemembered,
+                List<EncodedBlock> blocks) {
             this.job = job;
             this.options = options;
             this.resolver = resolver;
             this.firstTarget = firstTarget;
+            this.isRemembered = isRemembered;
             this.blocks = blocks;
             List<String> arguments = TableWriter.listArguments("append", table, firstTarget.schema());
             if (job.isRepeatable()) {
@@ -159,7 +172,7 @@ final class BatchAppender {
 
         private CompletableFuture<AppendTarget> selectTarget(TableSnapshot latest) {
             // After a followed rename or a refusal, later calls must use the new names.
-            return resolver.followColumns(firstTarget, latest)
+            return resolver.followColumns(firstTarget, isRemembered, latest)
                     .whenComplete((followed, error) -> {
                         if (error != null || followed.isPresent()) {
                             lastTarget = null;

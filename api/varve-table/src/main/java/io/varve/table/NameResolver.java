@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 record NameResolver(Database database, CallStart callStart, boolean isBlocking) {
     /** Returns {@code latest} with the names that the columns of {@code schema} had at the start of the call. */
     TableSnapshot revertRenames(TableSchema schema, TableSnapshot latest) {
-        return joinResult(followColumns(AppendTarget.ofNewTable(schema.toArrowSchema(), schema), latest))
+        return joinResult(followColumns(
+                        AppendTarget.ofNewTable(schema.toArrowSchema(), schema), /* isRemembered= */ false, latest))
                 .map(target -> latest.withNames(schema, target.storedColumns()))
                 .orElse(latest);
     }
@@ -27,13 +28,15 @@ record NameResolver(Database database, CallStart callStart, boolean isBlocking) 
      * Returns empty if no column of {@code target} was renamed during the call. Fails with {@link TableException} if another
      * column took one of its names: a clock chooses the start's version, so that never overrides a name that {@code latest} has.
      */
-    CompletableFuture<Optional<AppendTarget>> followColumns(AppendTarget target, TableSnapshot latest) {
+    CompletableFuture<Optional<AppendTarget>> followColumns(
+            AppendTarget target, boolean isRemembered, TableSnapshot latest) {
         return findStartSnapshot()
                 .thenCompose(start -> start.getVersion() < latest.getVersion()
                         ? readTable(start, latest.getName())
                         : CompletableFuture.completedFuture(latest))
                 .handle((startTable, error) -> {
-                    TableSnapshot earlier = error == null ? startTable : selectSubstitute(target, error);
+                    TableSnapshot earlier =
+                            error == null ? startTable : selectSubstitute(isRemembered ? target.base() : latest, error);
                     target.findReusedName(earlier, latest).ifPresent(name -> {
                         throw new TableException(
                                 "Another column of table '%s' took the name '%s' during the append; repeat it with the current names"
@@ -61,11 +64,11 @@ record NameResolver(Database database, CallStart callStart, boolean isBlocking) 
         }
     }
 
-    /** Returns the remembered table after an expiry. Null means that each name denotes the column that was created with it. */
-    private static @Nullable TableSnapshot selectSubstitute(AppendTarget target, Throwable error) {
+    /** Returns {@code knownTable} after an expiry. Null means that each name denotes the column that was created with it. */
+    private static @Nullable TableSnapshot selectSubstitute(@Nullable TableSnapshot knownTable, Throwable error) {
         Throwable cause = Futures.unwrapCause(error);
         if (cause instanceof VersionExpiredException) {
-            return target.base();
+            return knownTable;
         }
         if (cause instanceof NotFoundException || cause instanceof TableException) {
             // No typed table had this name then.

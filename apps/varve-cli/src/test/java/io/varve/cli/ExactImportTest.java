@@ -101,6 +101,7 @@ class ExactImportTest extends TableCommandTestBase {
             list_zip([j], [1.50, 2])         | [[1.00000000000000000001,1.50],[null,2.00]]
             MAP {1: ((1, 'a'), j), 2: NULL}  | {'1':[[1,'a'],1.00000000000000000001],'2':null}
             {'z': j, 'a': 1.5::VARIANT}      | {'z':1.00000000000000000001,'a':1.5}
+            MAP {(1, 'a'): j}                | {'(1, a)':1.00000000000000000001}
             union_value(u := row(j))         | {'u':[1.00000000000000000001]}
             """)
     void keepsAllDigitsOfJsonInTupleOrBesideVariant(String value, String expected) {

@@ -109,9 +109,14 @@ class NameSwapTest extends TransactionTestBase {
     }
 
     @Test
-    void refusesFirstAppendDuringSwapAndExpiry() {
-        runDuringNextRequest(this::swapColumnsAndExpire);
-        assertRefused(() -> appendRows(1));
+    void expiryAloneFailsNoFirstAppendAfterSwap() {
+        swapColumns();
+        runDuringNextRequest(() -> {
+            database.newCommit().createTableIfAbsent("other").commit();
+            database.expireVersions(ExpiryRule.keepVersions(1));
+        });
+        appendRows(1);
+        assertThat(readRows()).containsExactly(new Row(1, 2));
     }
 
     @ParameterizedTest
@@ -134,8 +139,7 @@ class NameSwapTest extends TransactionTestBase {
 
     @Test
     @ExpectedToFail(value = "No version has the names of the call's start", withExceptions = AssertionError.class)
-    void refusesFirstAppendDuringSecondSwapAndExpiry() {
-        swapColumns();
+    void refusesFirstAppendDuringSwapAndExpiry() {
         runDuringNextRequest(this::swapColumnsAndExpire);
         assertRefused(() -> appendRows(1));
     }

@@ -17,7 +17,7 @@ final class NestedText {
         ColumnType type = value.type();
         if (!type.isNested()
                 || !type.containsType(NestedText::isString)
-                || type.containsType(part -> part.getKind() == Kind.UNION)) {
+                || type.containsType(part -> part.getKind() == Kind.UNION || ValueSql.isTuple(part))) {
             return value.formatText();
         }
         String marked = value.replaceParts(

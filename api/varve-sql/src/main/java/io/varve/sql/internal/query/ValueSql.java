@@ -59,7 +59,7 @@ public record ValueSql(String sql, ColumnType type) {
                                 formatJsonEntry(NestedText.formatForImport(entry.getField(0)), entry.getField(1)))));
             case STRUCT ->
                 formatUnlessNull(
-                        isTuple()
+                        isTuple(type)
                                 ? "concat('[', %s, ']')"
                                         .formatted(joinFields(
                                                 0,
@@ -86,7 +86,7 @@ public record ValueSql(String sql, ColumnType type) {
                 : "to_json(" + sql + ")::VARCHAR";
     }
 
-    private boolean isTuple() {
+    static boolean isTuple(ColumnType type) {
         return type.getKind() == Kind.STRUCT && type.name().startsWith("TUPLE(");
     }
 
@@ -154,7 +154,7 @@ public record ValueSql(String sql, ColumnType type) {
 
     /** Returns the child at {@code index} of a struct or a union. */
     public ValueSql getField(int index) {
-        String name = isTuple()
+        String name = isTuple(type)
                 ? Integer.toString(index + 1)
                 : SqlText.quoteString(type.getChildren().get(index).name());
         String field = type.getKind() == Kind.STRUCT
