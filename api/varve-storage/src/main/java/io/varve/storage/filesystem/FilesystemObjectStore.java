@@ -95,7 +95,7 @@ public final class FilesystemObjectStore implements ObjectStore, FingerprintedSt
 
     @Override
     public CompletableFuture<String> readFingerprint(String key) {
-        return submitOperation("read of the inode numbers", identity::readFingerprint);
+        return submitOperation("read of the inode numbers", () -> identity.readFingerprint(key));
     }
 
     /** A tool can keep a file's modification time, but not its change time. */

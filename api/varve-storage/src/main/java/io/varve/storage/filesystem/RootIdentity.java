@@ -80,9 +80,9 @@ final class RootIdentity {
         return devices;
     }
 
-    /** The root directories of two volumes often have the same inode number. */
-    String readFingerprint() throws IOException {
-        return Files.getAttribute(root, "unix:ino") + " " + Files.getAttribute(root.resolve(ID_FILE_NAME), "unix:ino");
+    /** The root directories of two volumes often have the same inode number, and an earlier release wrote no id file. */
+    String readFingerprint(String key) throws IOException {
+        return Files.getAttribute(root, "unix:ino") + " " + Files.getAttribute(root.resolve(key), "unix:ino");
     }
 
     boolean hasId() {

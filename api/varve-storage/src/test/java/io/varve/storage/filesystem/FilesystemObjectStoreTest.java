@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FilesystemObjectStoreTest {
     @TempDir
@@ -64,15 +63,15 @@ class FilesystemObjectStoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The fingerprint needs the id file, which release 0.3.0 did not write",
-            withExceptions = AssertionError.class)
     void directoryOfAnEarlierReleaseHasAFingerprint() throws IOException {
         createObject("cluster");
+        String expected = FingerprintedStore.readFingerprint(store, "cluster").join();
         Files.delete(directory.resolve(RootIdentity.ID_FILE_NAME));
 
         try (ObjectStore reader = new FilesystemObjectStore(directory)) {
-            assertThat(FingerprintedStore.readFingerprint(reader, "cluster")).succeedsWithin(Duration.ofSeconds(30));
+            assertThat(FingerprintedStore.readFingerprint(reader, "cluster"))
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .isEqualTo(expected);
         }
     }
 
