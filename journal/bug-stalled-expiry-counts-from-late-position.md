@@ -6,4 +6,4 @@
 
 **Fix.** None was tried before this release. `run_start` could select the version, but a manifest records the shard clock without its stops, and `run_start` includes them.
 
-**Test.** `DelayedRemovalTest.expiryOfIsolatedProcessCountsFromVersionAtItsStart` is expected to fail.
+**Test.** `StalledExpiryTest.expiryOfIsolatedProcessCountsFromVersionAtItsStart` is expected to fail.

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A removal that arrives late leaves a database alone that was created after its call began (R19). */
 class DelayedRemovalTest extends ScenarioTestBase {
@@ -75,20 +74,6 @@ class DelayedRemovalTest extends ScenarioTestBase {
         await(newCommit(database, "a").commitAsync());
         CompletableFuture<Long> call = startDelayed(() -> database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
         await(newCommit(operator.getDatabase(DATABASE), "b").commitAsync());
-        assertThat(await(call)).isEqualTo(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The kept versions are counted from the late log position",
-            withExceptions = AssertionError.class)
-    void expiryOfIsolatedProcessCountsFromVersionAtItsStart() {
-        await(newCommit(database, "a").commitAsync());
-        Cancellable fault = isolateProcess(worker);
-        CompletableFuture<Long> call = database.expireVersionsAsync(ExpiryRule.keepVersions(1));
-        runSeconds(3);
-        await(newCommit(operator.getDatabase(DATABASE), "b").commitAsync());
-        fault.cancel();
         assertThat(await(call)).isEqualTo(1);
     }
 
