@@ -81,6 +81,23 @@ class AmbiguousZoneOwnerTest {
     }
 
     @Test
+    void nodeOnNewHostCommitsThroughAlias() {
+        commitThroughAliasOnNewHost();
+
+        assertThat(fixture.readVersions("b:7400")).containsOnly(2L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "On a new host, the owner URI may lead to a disk image",
+            withExceptions = AssertionError.class)
+    void nodeOnNewHostDeletesSegmentsThroughAlias() {
+        commitThroughAliasOnNewHost();
+
+        assertThat(fixture.listKeys(ZONES[0])).doesNotContainAnyElementsOf(segmentKeys);
+    }
+
+    @Test
     void erasureCompletesAfterRestartOnNewHostWithAdoption() {
         fixture.adoptsZonalLog = true;
 
@@ -124,6 +141,13 @@ class AmbiguousZoneOwnerTest {
         fixture.runSeconds(60);
 
         assertThat(fixture.listKeys(ZONES[0])).containsAll(segmentKeys);
+    }
+
+    private void commitThroughAliasOnNewHost() {
+        fixture.addAlias("production", "proxy");
+        fixture.startNode("b", "proxy", ZONES);
+        fixture.commitToAll(fixture.newClientBuilder("b:7400").build());
+        fixture.runSeconds(60);
     }
 
     private void moveMainStore() {
