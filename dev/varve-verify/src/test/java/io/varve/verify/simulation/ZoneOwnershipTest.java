@@ -140,6 +140,16 @@ class ZoneOwnershipTest implements Scenario {
     }
 
     @Test
+    void nodeOnCopyWithEqualUriAndHostDeletesNothing() {
+        fixture.copyStore("production", "rehearsal");
+        fixture.reportedUri = uri -> "production";
+        fixture.startNode("a", "rehearsal", ZONES);
+        fixture.runSeconds(60);
+
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(zoneKeys);
+    }
+
+    @Test
     void streamWithoutOwnerIsDeletedOnlyAfterAdoption() {
         fixture.clearStreamOwners("production");
         RunningNode node = fixture.startNode("a", "production", ZONES);
