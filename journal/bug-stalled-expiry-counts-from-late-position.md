@@ -1,9 +1,27 @@
-# A stalled expiry counts its kept versions from a late position
+# A stalled expiry or tag deletion removed what was created after its start
 
-**Found by** an independent review. It is open, and 0.3.0 has it too. An `expire --keep-versions` whose link stalled from its start removed versions that were committed 3 s later. It kept the newest ones.
+Found by an independent review. Release 0.3.0 has it too.
 
-**Cause.** `Removals.findLatestVersion` uses only the log position, which such a call reads after the stall.
+## Symptom
 
-**Fix.** None was tried before this release. `run_start` could select the version, but a manifest records the shard clock without its stops, and `run_start` includes them.
+An `expire --keep-versions` whose link stalled from its start removed versions that were committed 3 s later. A `tag delete` removed a later tag of the same name, whose version then expired.
 
-**Test.** `StalledExpiryTest.expiryOfIsolatedProcessCountsFromVersionAtItsStart` is expected to fail.
+## Cause
+
+Both used only the log position, which such a call reads after the stall.
+
+## Fix
+
+For a call that is over a second old by `run_start`, the leader subtracts that age from its time of day. The time in the request id may raise the result by up to a second, because a slow reply makes `run_start` too early. Later versions are kept, and a later tag refuses the deletion.
+
+The shard time in a manifest cannot be used, because it omits the clock's stops, which `run_start` includes.
+
+A call that is at most a second old is still bound only by its log position. That is a known issue.
+
+## Test
+
+`StalledExpiryTest.expiryOfIsolatedProcessCountsFromVersionAtItsStart` and `DelayedRemovalTest.tagDeletionOfIsolatedProcessSparesNewTag` failed before the fix. `StalledExpiryTest.expiryAfterShortStallCountsFromVersionAtItsStart` is expected to fail.
+
+## Cost
+
+A delayed expiry searches the manifests. After a reply that took over a second, or with a wrong clock, it can keep more versions than asked, and a tag deletion can be refused without effect.

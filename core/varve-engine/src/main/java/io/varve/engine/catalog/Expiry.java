@@ -29,8 +29,12 @@ public final class Expiry {
 
         String name = request.getDatabase();
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
-        long beforeVersion =
-                resolveRule(decision.getView(), decision.getWallTime(), request, request.getExpireVersions());
+        long beforeVersion = resolveRule(
+                decision.getView(),
+                decision.getWallTime(),
+                Removals.getMaxStartMillis(decision, request),
+                request,
+                request.getExpireVersions());
         long horizon = computeHorizon(database, beforeVersion, minBaseVersion);
         if (horizon > Retention.getHorizon(database)) {
             Databases.putDatabase(decision, name, database.toBuilder().setExpiryHorizon(horizon));
@@ -56,7 +60,7 @@ public final class Expiry {
         }
         DatabaseEntry before = Databases.getDatabase(view, name);
         long beforeVersion = estimate.hasExpiry()
-                ? resolveRule(view, query.getWallTime(), request, estimate.getExpiry())
+                ? resolveRule(view, query.getWallTime(), Long.MAX_VALUE, request, estimate.getExpiry())
                 : estimate.getBeforeVersion();
         long horizon =
                 estimate.getDrop() ? before.getVersion() + 1 : computeHorizon(before, beforeVersion, minBaseVersion);
@@ -82,7 +86,8 @@ public final class Expiry {
     }
 
     /** Returns the lowest version that {@code rule} keeps. */
-    private static long resolveRule(IndexView view, @Nullable WallTime now, Request request, ExpireVersions rule) {
+    private static long resolveRule(
+            IndexView view, @Nullable WallTime now, long startMillis, Request request, ExpireVersions rule) {
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
         if (rule.hasMaxHorizon() && rule.getMaxHorizon() < database.getFirstVersion()) {
             throw Databases.newConflict(
@@ -94,7 +99,7 @@ public final class Expiry {
         long beforeVersion = switch (rule.getRuleCase()) {
             case BEFORE_VERSION, RULE_NOT_SET -> rule.getBeforeVersion();
             case KEPT_VERSION_COUNT ->
-                Removals.findLatestVersion(view, request, database) - rule.getKeptVersionCount() + 1;
+                Removals.findLatestVersion(view, startMillis, request, database) - rule.getKeptVersionCount() + 1;
             case MIN_AGE_MS -> {
                 long nowMillis =
                         now == null ? request.getClientTimeMs() : getMinTimeMillis(now, request.getClientTimeMs());

@@ -55,22 +55,37 @@ public final class Removals {
     static void checkTag(Decision decision, Request request, DatabaseEntry database, TagDescriptor tag) {
         // The position of a restored tag is from another log.
         long position = tag.getCreateTimeMs() < database.getImportTimeMs() ? 0 : tag.getLogPosition();
-        if (precedesCreation(decision, request, position, tag.getCreateTimeMs())) {
+        if (precedesCreation(decision, request, position, tag.getCreateTimeMs())
+                || tag.getCreateTimeMs() > getMaxStartMillis(decision, request)) {
             throw newConflict(request, database, "tag '" + tag.getName() + "'");
         }
     }
 
-    /** Returns the version that was the latest at the log position of {@code request}, or now if it has none. */
-    static long findLatestVersion(IndexView view, Request request, DatabaseEntry database) {
+    /** Returns the version that was the latest when the call of {@code request} began, or now if it has no log position. */
+    static long findLatestVersion(IndexView view, long startMillis, Request request, DatabaseEntry database) {
         long position = request.getLogPosition();
-        return position == 0 || database.getLogPosition() <= position
+        return position == 0 || (database.getLogPosition() <= position && startMillis == Long.MAX_VALUE)
                 ? database.getVersion()
                 : CommitTimes.searchVersions(
                         view,
                         request.getDatabase(),
                         Retention.getHorizon(database),
                         database.getVersion() + 1,
-                        header -> header.getLogPosition() <= position);
+                        header -> header.getLogPosition() <= position && header.getCommitTimeMs() <= startMillis);
+    }
+
+    /**
+     * Returns when a delayed call began, because it may have read its log position after the delay. The caller's clock
+     * counts only near the leader's lower bound. For a prompt call, the result is {@link Long#MAX_VALUE}.
+     */
+    static long getMaxStartMillis(Decision decision, Request request) {
+        long ageMicros = decision.getShardTimeMicros() - request.getRunStart().getShardTimeUs();
+        if (!request.hasRunStart() || ageMicros <= MAX_REPLY_DELAY_MICROS) {
+            return Long.MAX_VALUE;
+        }
+        long minMillis = decision.getWallTime().millis() - TimeUnit.MICROSECONDS.toMillis(ageMicros);
+        return Longs.constrainToRange(
+                getIssueMillis(request), minMillis, minMillis + TimeUnit.MICROSECONDS.toMillis(MAX_REPLY_DELAY_MICROS));
     }
 
     /** Returns whether the call of {@code request} began before the decision with that position and time. */

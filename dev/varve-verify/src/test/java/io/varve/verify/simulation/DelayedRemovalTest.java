@@ -70,6 +70,20 @@ class DelayedRemovalTest extends ScenarioTestBase {
     }
 
     @Test
+    void tagDeletionOfIsolatedProcessSparesNewTag() {
+        Database other = operator.getDatabase(DATABASE);
+        await(other.createTagAsync("nightly", 0));
+        Cancellable fault = isolateProcess(worker);
+        CompletableFuture<?> call = database.deleteTagAsync("nightly");
+        runSeconds(3);
+        await(other.deleteTagAsync("nightly"));
+        await(other.createTagAsync("nightly", 0));
+        fault.cancel();
+
+        assertThrows(VersionConflictException.class, () -> await(call));
+    }
+
+    @Test
     void delayedExpiryCountsFromVersionAtItsStart() {
         await(newCommit(database, "a").commitAsync());
         CompletableFuture<Long> call = startDelayed(() -> database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
