@@ -144,6 +144,17 @@ class NameSwapTest extends TransactionTestBase {
         assertRefused(() -> appendRows(1));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The client cannot prove which names its caller meant",
+            withExceptions = TableException.class)
+    void appendDuringSwapUsesNamesOfItsStart() {
+        runDuringNextRequest(this::swapColumns);
+        appendRows(1);
+        swapColumns();
+        assertThat(readRows()).containsExactly(new Row(1, 2));
+    }
+
     @Override
     CompletableFuture<Response> sendRequest(Request request) {
         if (!request.getDatabase().equals(database.getName())) {

@@ -26,4 +26,24 @@ final class ZoneListingFailureTest extends StreamTestBase {
                 .isCompletedWithValueMatching(
                         leadership -> leadership.leaderId().equals("second"));
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "The record declares no durable slot beside release 0.3.0 (S14)",
+            withExceptions = AssertionError.class)
+    void failoverBesideAnOldNodeSurvivesFailedListings() {
+        Host leader = new Host("leader");
+        leader.streams.setLegacyPeerCheck(() -> true);
+        leader.takeOver(0);
+        leader.commitBlock(0);
+        leader.process.kill();
+        second.connection.holdRequests("list .*");
+
+        CompletableFuture<Leadership> takeover = second.startTakeover(0);
+        runSeconds(15);
+
+        assertThat(takeover)
+                .isCompletedWithValueMatching(
+                        leadership -> leadership.leaderId().equals("second"));
+    }
 }
