@@ -69,6 +69,22 @@ class DelayedRemovalTest extends ScenarioTestBase {
         assertThrows(VersionConflictException.class, () -> await(call));
     }
 
+    /** The call is under a second old, so only its log position protects the tag. */
+    @Test
+    void brieflyDelayedTagDeletionSparesNewTag() {
+        Database other = operator.getDatabase(DATABASE);
+        await(other.createTagAsync("warm-up", 0));
+        messageFaults.addRule(
+                MessageFault.DELAY,
+                () -> Duration.ofMillis(700),
+                message -> message.request().hasDeleteTag());
+        CompletableFuture<?> call = database.deleteTagAsync("nightly");
+        environment.runFor(Duration.ofMillis(100));
+        await(other.createTagAsync("nightly", 0));
+
+        assertThrows(VersionConflictException.class, () -> await(call));
+    }
+
     @Test
     void tagDeletionOfIsolatedProcessSparesNewTag() {
         Database other = operator.getDatabase(DATABASE);
