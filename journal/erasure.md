@@ -38,7 +38,7 @@ checkpoint has left it; before, its remaining slots waited for a later sweep tha
 
 ## A shard that cannot checkpoint
 
-It holds back the trim position of its stream, so every erasure waited for it, until [segments were redacted](bug-stalled-shard-blocks-erasures.md).
+It holds back the trim position of its stream, so every erasure waited for it, until [segments were redacted](bugs/bug-stalled-shard-blocks-erasures.md).
 
 ## Measurements
 

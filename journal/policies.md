@@ -42,7 +42,7 @@ sizes on both sides bounds nothing either: the eighth compounds, and a quota of 
 stored size of the latest version, up to the quota plus 16 MiB. A rewrite that does not enlarge it is always allowed, so lowering a quota still refuses no such delete.
 
 Rewrites that keep the size of the latest version still enlarge the history without a limit, until a retention expires it. That stayed at first, because a delete must store its copy before the old version can expire, so
-any limit on stored bytes refuses some delete. [A later limit](bug-rewrites-exceed-byte-quota.md) refuses it only until an expiry.
+any limit on stored bytes refuses some delete. [A later limit](bugs/bug-rewrites-exceed-byte-quota.md) refuses it only until an expiry.
 
 ## Compaction
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Repeats fault tests whose limits once held only on their own seed (journal/bug-loosened-latency-tests.md). */
+/** Repeats fault tests whose limits once held only on their own seed (journal/bugs/bug-loosened-latency-tests.md). */
 @Tag("slow")
 class ManySeedsTest {
     private static final int SEED_COUNT = 24;

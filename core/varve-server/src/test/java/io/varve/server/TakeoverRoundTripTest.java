@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class TakeoverRoundTripTest {
     private static final long STORE_LATENCY_MILLIS = 50;
-    /** Release 0.3.0 needs 4.4 to 6.5 (journal/bug-slower-recovery-from-crash.md). */
+    /** Release 0.3.0 needs 4.4 to 6.5 (journal/bugs/bug-slower-recovery-from-crash.md). */
     private static final int MAX_ROUND_TRIP_COUNT = 8;
 
     private static final int COMMITS_PER_SECOND = 500;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Grants the memory of one stage in arrival order, to work that cannot be shed. One account at a time may be overdrawn,
- * so work that is larger than the stage still runs (journal/bug-unbounded-memory.md). Thread-safe.
+ * so work that is larger than the stage still runs (journal/bugs/bug-unbounded-memory.md). Thread-safe.
  */
 public final class MemoryQueue {
     /** A release in another stage notifies no waiter. */

@@ -10,7 +10,7 @@ import io.varve.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Charges a replica's log tail and memory table to its node (journal/bug-unbounded-log-tails.md). Confined to the
+ * Charges a replica's log tail and memory table to its node (journal/bugs/bug-unbounded-log-tails.md). Confined to the
  * shard's event loop, except where noted.
  */
 public final class ReplicaMemory {

@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /**
  * Bounds a process's background reads of ranges, and merges the waiting ones of each object into one request. After a
- * failover, many shards read their ranges of the same segments (journal/bug-pack-rebuilds-stall-commits.md). Thread-safe.
+ * failover, many shards read their ranges of the same segments (journal/bugs/bug-pack-rebuilds-stall-commits.md). Thread-safe.
  */
 public final class RangeReadQueue {
     private static final int MAX_MERGED_BYTES = HeapLimits.scaleToHeap(512 << 10);

@@ -1,6 +1,6 @@
 package io.varve.protocol.runtime;
 
-/** Sizes the caches and buffers that are outside the memory pool (journal/bug-fixed-buffers-exceed-small-heap.md). */
+/** Sizes the caches and buffers that are outside the memory pool (journal/bugs/bug-fixed-buffers-exceed-small-heap.md). */
 public final class HeapLimits {
     /** The full limits are meant for the quarter of such a heap that the pool and the two main caches leave. */
     private static final long FULL_HEAP_BYTES = 1 << 30;

@@ -1,6 +1,6 @@
 # One shard without a checkpoint stopped every erasure
 
-**Found by** the design of [erasure](erasure.md), which recorded it as a limit.
+**Found by** the design of [erasure](../erasure.md), which recorded it as a limit.
 
 **Symptom.** While one shard had no leader or could not write its index, no erasure in the cluster completed, and its last leader deleted no log segment.
 

@@ -1,6 +1,6 @@
 # Two workers of one key can supersede each other without end
 
-Known from [jobs](jobs.md). It is still open.
+Known from [jobs](../jobs.md). It is still open.
 
 ## Symptom
 

@@ -10,4 +10,4 @@
 
 **Test.** `StalledShardTest.takeoversOfDamagedShardDoNotStopTheTrimmingOfTheCandidate`, which fails without the fix.
 
-**Cost.** After a handover with a cold cache, the other index pages start to load up to two store reads later. Not measured. The stream of the shard's last leader [stays pinned](erasure.md#a-shard-that-cannot-checkpoint).
+**Cost.** After a handover with a cold cache, the other index pages start to load up to two store reads later. Not measured. The stream of the shard's last leader [stays pinned](../erasure.md#a-shard-that-cannot-checkpoint).

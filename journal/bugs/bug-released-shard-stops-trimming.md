@@ -1,6 +1,6 @@
 # A shard without a checkpoint stopped the trimming of its last leader
 
-**Found by** the design of [erasure](erasure.md). **It is partly fixed.**
+**Found by** the design of [erasure](../erasure.md). **It is partly fixed.**
 
 **Symptom.** A node released a shard whose successor never wrote a checkpoint, as with a damaged index. The node then deleted no segment for as long as it ran.
 

@@ -1,6 +1,6 @@
 # A part of a dropped database's index stayed
 
-**Found by** an [audit of loosened tests](audit.md): up to a tenth of the index stayed in merged sections that shared a file with a live one.
+**Found by** an [audit of loosened tests](../audit.md): up to a tenth of the index stayed in merged sections that shared a file with a live one.
 
 **Symptom.** That case did not reproduce: 30 seeds of its test each left less than a fiftieth. But the tombstones of a range that is too small to start a merge stayed indefinitely.
 

@@ -17,7 +17,7 @@ The tests of the undone fix keep their limits, as the expected failures of `List
 `readerOfLongStreamFindsLaterLoss` now also deletes late copies of its lost segment: with the changed request sequence, one arrived after the deletion, so nothing was lost.
 
 **Cost.** A failover or a read without a leader takes one sequential request for each 1,000 keys of the stream, and fails while listings fail. A candidate that is not a current standby lists twice.
-[Performance](../docs/performance.md) has the measured stalls.
+[Performance](../../docs/performance.md) has the measured stalls.
 
 In a healthy cluster, the listing does not grow with the age of a stream. From the code, with the default intervals: a shard that retains about 1,000 slots checkpoints within 5 s, the next round of trimming follows within 5 s,
 and deletion lags one more round. Each write permits one deletion, so deletion keeps up. A busy stream therefore holds about 15 s of segments, plus the duration of a checkpoint, in up to five keys each.

@@ -1,6 +1,6 @@
 # Rewrites took a database above its byte quota without limit
 
-**Found by** the design of [policies](policies.md#quotas), which recorded it as a limit.
+**Found by** the design of [policies](../policies.md#quotas), which recorded it as a limit.
 
 **Symptom.** 20 commits that each replace a database's only block left it with 21 stored blocks, under a quota of four.
 
