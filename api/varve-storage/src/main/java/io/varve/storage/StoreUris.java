@@ -48,6 +48,16 @@ public final class StoreUris {
         return source.equals("chain");
     }
 
+    /** Returns whether {@code managed=true} declares the endpoint to be a service that never answers from another copy of the data. */
+    public static boolean isManaged(Map<String, String> parameters) {
+        String value = parameters.getOrDefault("managed", "false");
+        checkChoice("managed", value, List.of("true", "false"));
+        if (parameters.containsKey("managed") && !parameters.containsKey("endpoint")) {
+            throw new IllegalArgumentException("Store URI parameter 'managed' needs the parameter 'endpoint'");
+        }
+        return value.equals("true");
+    }
+
     public static void checkChoice(String name, String value, List<String> choices) {
         if (!choices.contains(value)) {
             throw new IllegalArgumentException("Store URI parameter '" + name + "' must be one of " + choices);

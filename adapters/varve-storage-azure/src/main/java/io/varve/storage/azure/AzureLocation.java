@@ -13,13 +13,15 @@ import java.util.regex.Pattern;
  *
  * @param prefix empty, or ends in {@code /}
  * @param endpoint the URL of the account's Blob service
+ * @param isManaged whether the endpoint is the default one, or is declared to be a managed service
  * @param allowsIdentity whether a workload or managed identity may be used, which may query a metadata service
  */
-record AzureLocation(String account, String container, String prefix, String endpoint, boolean allowsIdentity) {
+record AzureLocation(
+        String account, String container, String prefix, String endpoint, boolean isManaged, boolean allowsIdentity) {
     private static final Pattern ADDRESS = Pattern.compile("([a-z0-9]{3,24})/([a-z0-9][a-z0-9-]{2,62})(?:/(.+?))?/?");
 
     static AzureLocation parseUri(URI uri) {
-        Map<String, String> parameters = StoreUris.parseParameters(uri, List.of("endpoint", "credentials"));
+        Map<String, String> parameters = StoreUris.parseParameters(uri, List.of("endpoint", "managed", "credentials"));
         Matcher address = ADDRESS.matcher(uri.getAuthority() + uri.getPath());
         if (!address.matches() || uri.getFragment() != null) {
             throw new IllegalArgumentException(
@@ -49,12 +51,9 @@ record AzureLocation(String account, String container, String prefix, String end
             throw new IllegalArgumentException(
                     "Azure endpoint '" + endpoint + "' is a secondary region, whose reads can miss completed writes");
         }
+        boolean isManaged = StoreUris.isManaged(parameters) || endpoint.equals(getDefaultEndpoint(account));
         return new AzureLocation(
-                account, address.group(2), prefix, endpoint, StoreUris.usesCredentialChain(parameters));
-    }
-
-    boolean hasDefaultEndpoint() {
-        return endpoint.equals(getDefaultEndpoint(account));
+                account, address.group(2), prefix, endpoint, isManaged, StoreUris.usesCredentialChain(parameters));
     }
 
     private static String getDefaultEndpoint(String account) {

@@ -22,7 +22,7 @@ public final class AzureObjectStoreProvider implements ObjectStoreProvider {
         AzureLocation location = AzureLocation.parseUri(uri);
         ObjectStore store = new AzureObjectStore(location, BlobClients.createClient(location), REQUEST_TIMEOUT);
         // R30: another endpoint can switch to a server without the data.
-        return location.hasDefaultEndpoint() ? store : new PartitionedObjectStore(List.of(store));
+        return location.isManaged() ? store : new PartitionedObjectStore(List.of(store));
     }
 
     /** Opens the store with an account key. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix empty, or ends in {@code /}
  * @param endpoints one URL for each partition; empty for Amazon S3
+ * @param isManaged whether the only endpoint is declared to be a managed service
  * @param usesCredentialChain whether credentials come from the SDK's default chain, which may query a metadata service
  * @param encryptionHeaders the headers that request server-side encryption; empty for the bucket's default
  */
@@ -21,6 +22,7 @@ record S3Location(
         String bucket,
         String prefix,
         List<URI> endpoints,
+        boolean isManaged,
         @Nullable String region,
         boolean usesCredentialChain,
         Map<String, String> encryptionHeaders) {
@@ -40,8 +42,8 @@ record S3Location(
         String path = uri.getPath();
         String prefix = (path.endsWith("/") ? path : path + "/").substring(1);
         StoreKeys.checkPrefix(prefix);
-        Map<String, String> parameters =
-                StoreUris.parseParameters(uri, List.of("endpoint", "region", "credentials", "sse", "kms-key-id"));
+        Map<String, String> parameters = StoreUris.parseParameters(
+                uri, List.of("endpoint", "managed", "region", "credentials", "sse", "kms-key-id"));
         String region = parameters.get("region");
         if (region != null && !region.matches("[A-Za-z0-9-]+")) {
             throw new IllegalArgumentException("The S3 region must consist of [A-Za-z0-9-]");
@@ -51,9 +53,14 @@ record S3Location(
                 bucket,
                 prefix,
                 endpoints == null ? List.of() : parseEndpoints(endpoints),
+                StoreUris.isManaged(parameters),
                 region,
                 StoreUris.usesCredentialChain(parameters),
                 parseEncryption(parameters.get("sse"), parameters.get("kms-key-id")));
+        if (location.isManaged() && location.endpoints().size() > 1) {
+            throw new IllegalArgumentException("managed=true needs a single endpoint, but the S3 store URI lists "
+                    + location.endpoints().size());
+        }
         location.checkSessionEncryption();
         return location;
     }

@@ -22,8 +22,10 @@ public final class S3ObjectStoreProvider implements ObjectStoreProvider {
     public ObjectStore open(URI uri) {
         S3Location location = S3Location.parseUri(uri);
         ObjectStore store = open(location, S3Credentials.findCredentials(location), REQUEST_TIMEOUT);
-        // This refuses one server of a partitioned store.
-        return location.endpoints().size() == 1 ? new PartitionedObjectStore(List.of(store)) : store;
+        // This refuses one server of a partitioned store, and applies R30.
+        return location.endpoints().size() == 1 && !location.isManaged()
+                ? new PartitionedObjectStore(List.of(store))
+                : store;
     }
 
     /** Opens the store with static credentials. */

@@ -3,10 +3,17 @@ package io.varve.storage.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.simulator.LatencyProfile;
+import io.varve.simulator.SimulatorConfig;
+import io.varve.simulator.StoreSimulator;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.WriteResult;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.SetSystemProperty;
 
 class S3ConfigurationTest {
     @ParameterizedTest
@@ -22,6 +29,29 @@ class S3ConfigurationTest {
         assertThat(BucketEndpoint.resolveEndpoints(S3Location.parseUri(uri)))
                 .extracting(BucketEndpoint::url)
                 .containsExactly(expectedUrl);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'',true", "&managed=false,true", "&managed=true,false"})
+    @SetSystemProperty(key = "aws.accessKeyId", value = "test")
+    @SetSystemProperty(key = "aws.secretAccessKey", value = "unchecked")
+    void nodeKeepsAMarkerUnlessTheEndpointIsManaged(String parameter, boolean expectsMarker) {
+        try (StoreSimulator simulator = StoreSimulator.start(new SimulatorConfig().profile(LatencyProfile.NONE));
+                ObjectStore store = new S3ObjectStoreProvider()
+                        .open(URI.create(
+                                "s3://bucket?region=us-east-1&endpoint=" + simulator.getEndpoint() + parameter))) {
+            assertThat(store.putIfAbsent("nodes/first", ByteBuffer.allocate(1)).join())
+                    .isInstanceOf(WriteResult.Applied.class);
+
+            assertThat(store.list("probe/", null).join().entries().isEmpty()).isNotEqualTo(expectsMarker);
+        }
+    }
+
+    @Test
+    void managedEndpointGetsNoRoleCredentialsByDefault() {
+        assertThat(S3Location.parseUri(URI.create("s3://bucket?endpoint=http://a&managed=true"))
+                        .usesCredentialChain())
+                .isFalse();
     }
 
     @Test
@@ -52,6 +82,9 @@ class S3ConfigurationTest {
                 "s3://bucket?endpoint=http://host/path|endpoint must have the form",
                 "s3://bucket?endpoint=http://a,|http[s]://host",
                 "s3://bucket?endpoint=http://a,http://a|duplicate",
+                "s3://bucket?managed=true|needs the parameter 'endpoint'",
+                "s3://bucket?endpoint=http://a&managed=yes|[true, false]",
+                "s3://bucket?endpoint=http://a,http://b&managed=true|single endpoint",
                 "s3://bucket?sse=kms|aws:kms",
                 "s3://bucket?sse=AES256&kms-key-id=alias/varve|aws:kms",
                 "s3://log--usw2-az1--x-s3?sse=aws:kms|key id or key ARN",
