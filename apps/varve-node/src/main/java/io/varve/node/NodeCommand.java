@@ -132,6 +132,12 @@ public final class NodeCommand implements Callable<Integer> {
     private int inlineCommitBytes = EngineOptions.DEFAULT.inlineCommitBytes();
 
     @Option(
+            names = "--index-cache-bytes",
+            paramLabel = "BYTES",
+            description = "Heap for cached index pages and filters. Default: an eighth of the maximum heap.")
+    private long indexCacheBytes = NodeOptions.DEFAULT.indexCacheBytes();
+
+    @Option(
             names = "--failure-timeout",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
@@ -220,6 +226,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeOptions.Builder options = NodeOptions.builder()
                 .storeUri(storeUri)
                 .adoptsZonalLog(adoptsZonalLog)
+                .indexCacheBytes(indexCacheBytes)
                 .failureTimeout(failureTimeout)
                 .placementOptions(new PlacementOptions(minLeaderCount, targetLoad))
                 .engineOptions(EngineOptions.DEFAULT
