@@ -12,6 +12,8 @@ public enum KeyClass {
     ROOT,
     NODES,
     CLUSTER,
+    /** A benchmark's own single requests, which measure the store and are not part of Varve's layout. */
+    REFERENCE,
     OTHER;
 
     private static final KeyClass[] ALL = values();

@@ -1,11 +1,17 @@
 package io.varve.simulator;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Keeps each body in the slabs that received it. Requests run on the calling thread, under a lock striped by key. */
 final class MemoryObjectTable extends ObjectTable {
     private final Object[] locks = Stream.generate(Object::new).limit(4_096).toArray();
+    private final BodySampling sampling;
+
+    MemoryObjectTable(BodySampling sampling) {
+        this.sampling = sampling;
+    }
 
     @Override
     CompletableFuture<Response> executeRequest(S3Request request, FaultPlan plan) {
@@ -25,14 +31,32 @@ final class MemoryObjectTable extends ObjectTable {
     @Override
     void putObject(String path, SlabBody body, long contentHash) {
         body.retain();
-        setEntry(path, new StoredObject(body, contentHash, System.currentTimeMillis()));
+        StoredObject object = new StoredObject(body, contentHash, System.currentTimeMillis());
+        setEntry(path, object);
+        if (sampling.discardsBody(path, contentHash)) {
+            CompletableFuture.delayedExecutor(sampling.delay().toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(() -> discardBody(path, object));
+        }
+    }
+
+    private void discardBody(String path, StoredObject object) {
+        synchronized (getPathLock(path)) {
+            if (object.equals(getObject(path))) {
+                Body discarded = new DiscardedBody(object.body().getSize());
+                setEntry(path, new StoredObject(discarded, object.contentHash(), object.modifiedMillis()));
+            }
+        }
     }
 
     @Override
     void deleteObject(String path) {
-        synchronized (getLock(path.substring(path.indexOf('/') + 1))) {
+        synchronized (getPathLock(path)) {
             setEntry(path, null);
         }
+    }
+
+    private Object getPathLock(String path) {
+        return getLock(path.substring(path.indexOf('/') + 1));
     }
 
     private Object getLock(String key) {

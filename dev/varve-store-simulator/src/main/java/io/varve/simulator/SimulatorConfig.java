@@ -23,6 +23,7 @@ public final class SimulatorConfig {
     long seed;
     long memoryLimitMib = MAX_MEMORY_LIMIT_MIB;
     long preallocateMib;
+    BodySampling bodySampling = BodySampling.KEEP_ALL;
 
     public SimulatorConfig listenAddress(InetSocketAddress listenAddress) {
         this.listenAddress = listenAddress;
@@ -58,6 +59,12 @@ public final class SimulatorConfig {
                 SlabAllocator.SLAB_BYTES >> 20,
                 MAX_MEMORY_LIMIT_MIB);
         this.memoryLimitMib = memoryLimitMib;
+        return this;
+    }
+
+    /** Discards most bodies of block objects. It excludes a {@link #directory}. */
+    public SimulatorConfig bodySampling(BodySampling bodySampling) {
+        this.bodySampling = bodySampling;
         return this;
     }
 

@@ -72,11 +72,14 @@ public final class StoreSimulator implements AutoCloseable {
      * @throws UncheckedIOException if the directory cannot be opened or the address cannot be bound
      */
     public static StoreSimulator start(SimulatorConfig config) {
+        if (config.directory != null && config.bodySampling.interval() > 1) {
+            throw new IllegalArgumentException("--body-sample-interval applies to memory mode, and excludes --dir");
+        }
         try {
             StoreSimulator simulator = new StoreSimulator(
                     config,
                     config.directory == null
-                            ? new MemoryObjectTable()
+                            ? new MemoryObjectTable(config.bodySampling)
                             : new DiskObjectTable(config.directory, DiskObjectTable.DEFAULT_FILE_BYTES));
             Throwable failure = simulator.binding.cause();
             if (failure != null) {

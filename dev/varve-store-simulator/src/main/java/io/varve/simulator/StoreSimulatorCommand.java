@@ -66,6 +66,13 @@ public final class StoreSimulatorCommand implements Callable<Integer> {
     long preallocateMib;
 
     @Option(
+            names = "--body-sample-interval",
+            paramLabel = "N",
+            description =
+                    "Keeps the body of one in N block objects, and discards the others after 10 s. Default: ${DEFAULT-VALUE}.")
+    int bodySampleInterval = 1;
+
+    @Option(
             names = {"-h", "--help"},
             usageHelp = true,
             description = "Shows this help.")
@@ -100,6 +107,7 @@ public final class StoreSimulatorCommand implements Callable<Integer> {
                 .directory(directory)
                 .profile(LatencyProfile.parseName(profileName))
                 .latencyMultiplier(latencyMultiplier)
+                .bodySampling(new BodySampling(bodySampleInterval, BodySampling.DEFAULT_DELAY))
                 .seed(seed);
         if (memoryLimitMib != null) {
             config.memoryLimitMib(memoryLimitMib);
