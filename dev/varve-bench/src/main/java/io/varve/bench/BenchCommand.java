@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
             FleetWorkload.class,
             HotWorkload.class,
             BlocksWorkload.class,
+            SteadyWorkload.class,
             PeakWorkload.class,
             FailoverWorkload.class,
             DisturbanceWorkload.class,

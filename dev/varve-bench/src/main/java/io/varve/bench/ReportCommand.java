@@ -1,9 +1,12 @@
 package io.varve.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.varve.bench.report.Report;
 import io.varve.bench.run.BenchOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.ExitCode;
@@ -14,6 +17,10 @@ import picocli.CommandLine.Spec;
 /** A subcommand of {@code bench} that prints a report, and exits with 1 if it has a violation. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class ReportCommand implements Callable<Integer> {
+    /** The workloads that read no old block. */
+    private static final List<String> RECENT_BLOCK_WORKLOADS =
+            List.of("fleet", "hot", "blocks", "peak", "failover", "disturbance");
+
     @ParentCommand
     private BenchCommand parent;
 
@@ -34,6 +41,10 @@ abstract class ReportCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
+        checkArgument(
+                !hasOption("--store-discards-bodies") || RECENT_BLOCK_WORKLOADS.contains(command.name()),
+                "--store-discards-bodies applies only to the workloads %s",
+                RECENT_BLOCK_WORKLOADS);
         Report report = new Report().put("workload", command.name()).putAll(createReport(parent.options));
         command.commandLine()
                 .getOut()

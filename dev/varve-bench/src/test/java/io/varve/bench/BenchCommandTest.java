@@ -23,6 +23,8 @@ import picocli.CommandLine;
 
 class BenchCommandTest {
     private static final String SMALL_LOAD = " --rate 200 --warmup 1s --duration 3s --workers 2 --seed 1";
+    private static final String SMALL_STEADY_LOAD =
+            " --rate 50 --retain 4s --warmup 12s --duration 12s --databases 5 --nodes 1 --shards 2 --workers 2 --clients-per-worker 3 --seed 1 --node-jvm-option=-Xms256m";
 
     private final StringWriter output = new StringWriter();
     private final StringWriter errors = new StringWriter();
@@ -51,6 +53,51 @@ class BenchCommandTest {
                         "node_live_heap_mib"))
                 .allSatisfy(
                         field -> assertThat(report.getNumber(field)).isFinite().isPositive());
+    }
+
+    @Tag("slow")
+    @Test
+    void onlyACustomEndpointReadsAndBillsTheMarker() throws IOException {
+        String arguments =
+                "hot --content json --precompressed --store-discards-bodies --nodes 1 --shards 2 --node-jvm-option=-Xms128m"
+                        + SMALL_LOAD;
+        Report managed = runBench(arguments);
+        Report custom = runBench(arguments + " --custom-endpoint");
+
+        assertThat(managed.getNumber("store_reads_per_commit"))
+                .isLessThan(managed.getNumber("store_writes_per_commit"));
+        assertThat(countReadsAndListings(custom)).isGreaterThan(custom.getNumber("store_writes_per_commit"));
+        assertThat(managed.getNumber("node_cpu_us_per_commit")).isPositive();
+    }
+
+    private static double countReadsAndListings(Report report) {
+        return report.getNumber("store_reads_per_commit") + report.getNumber("store_listings_per_commit");
+    }
+
+    @Tag("slow")
+    @Test
+    void steadyRemovesReadsAndExpiresAndIsComparedWithItsControl() throws IOException {
+        Report report = runBench("steady --keys 20000 --filter-cache-ratio 0.1" + SMALL_STEADY_LOAD, 1);
+
+        assertThat(report.getNumber("removed_to_added_block_ratio")).isBetween(0.8, 1.0);
+        assertThat(report.getNumber("read_to_written_byte_ratio")).isBetween(0.5, 2.0);
+        assertThat(report.getNumber("expired_version_count")).isPositive();
+        assertThat(report.getNumber("key_filter_mib") / report.getNumber("node_index_cache_mib"))
+                .isBetween(0.059, 0.061);
+        assertThat(report.getNumber("small_commit_to_control_p99_ratio")).isPositive();
+        assertThat(report.toJson())
+                .containsPattern(
+                        "\"control\":.*\"removed_to_added_block_ratio\":0.0,\"read_to_written_byte_ratio\":0.0");
+    }
+
+    @Tag("slow")
+    @Test
+    void steadyVerifiesCompactedTables() throws IOException {
+        Report report = runBench("steady --rows --keys 0 --filter-cache-ratio 0 --no-control" + SMALL_STEADY_LOAD, 1);
+
+        assertThat(report.getNumber("expired_version_count")).isPositive();
+        assertThat(report.getNumber("sampled_block_count")).isLessThan(report.getNumber("verified_version_count"));
+        assertThat(report.getNumber("unverified_table_count")).isZero();
     }
 
     @Tag("slow")
@@ -158,6 +205,13 @@ class BenchCommandTest {
         "disturbance --cpus 0, busy_cpus needs --cpus",
         "disturbance --nodes 2, at least 3",
         "fleet --lost-share 2, expected 0 to 0.5",
+        "fleet --rows --content json, excludes --content json",
+        "fleet --uncached-reads 1 --store-discards-bodies, needs old blocks",
+        "steady --store-discards-bodies, applies only to",
+        "steady --retain 1s, at least 4000 ms",
+        "steady --keys 0, --filter-cache-ratio is 10.0",
+        "steady --endpoints unused, excludes --endpoints",
+        "hot --custom-endpoint --endpoints unused, exclude --endpoints",
         "failover --duration 2s, at least 9 s",
         "hot --nodes 2 --endpoints unused, exclude --endpoints"
     })
@@ -167,9 +221,13 @@ class BenchCommandTest {
     }
 
     private Report runBench(String arguments) throws IOException {
+        return runBench(arguments, 601);
+    }
+
+    private Report runBench(String arguments, int minVersionCount) throws IOException {
         assertThat(executeCommand(arguments)).as(errors::toString).isZero();
         Report report = Report.parseJson(output.toString());
-        assertThat(report.getNumber("verified_version_count")).isGreaterThan(600);
+        assertThat(report.getNumber("verified_version_count")).isGreaterThanOrEqualTo(minVersionCount);
         assertThat(List.of("failed_count", "uncertain_count", "failed_read_count", "violation_count"))
                 .allSatisfy(field -> assertThat(report.getNumber(field)).isZero());
         return report;

@@ -30,6 +30,7 @@ public final class ClusterConfig {
 
     LatencyProfile profile = LatencyProfile.S3;
     boolean isStoreDurable;
+    boolean isStoreManaged;
     boolean isDetached;
     boolean isSecured;
     List<String> nodeArguments = List.of();
@@ -93,6 +94,12 @@ public final class ClusterConfig {
     /** Whether the simulator keeps its objects on disk, where they survive a kill. */
     public ClusterConfig durableStore(boolean value) {
         isStoreDurable = value;
+        return this;
+    }
+
+    /** Whether the simulators' URIs have {@code managed=true}, so that the nodes treat them like Amazon S3 and keep no marker. */
+    public ClusterConfig managedStore(boolean value) {
+        isStoreManaged = value;
         return this;
     }
 

@@ -67,7 +67,7 @@ public final class LocalCluster implements AutoCloseable {
         transport = GrpcTransport.forClient(getCredentials());
         if (config.externalStore == null) {
             int port = selectPort(config, -1);
-            storeUri = SimulatedStore.createUri(port);
+            storeUri = applyStoreSettings(SimulatedStore.createUri(port));
             simulator = startSimulator(config, "store", port, config.profile, config.simulatorArguments);
         } else {
             storeUri = config.externalStore;
@@ -180,7 +180,7 @@ public final class LocalCluster implements AutoCloseable {
                 config, "second-store", port, config.profile, List.of("--preallocate-mib=" + preallocatedMib));
         workers.add(server.getProcess());
         server.waitUntilListening();
-        return SimulatedStore.createUri(port);
+        return applyStoreSettings(SimulatedStore.createUri(port));
     }
 
     /** Returns the view of each running node that answers. */
@@ -266,13 +266,17 @@ public final class LocalCluster implements AutoCloseable {
                 int port = selectPort(config, -2 - index);
                 logZones.add(new LogZone(
                         startSimulator(config, name, port, LatencyProfile.EXPRESS, config.zoneArguments.apply(index)),
-                        SimulatedStore.createZoneUri(index, port)));
+                        applyStoreSettings(SimulatedStore.createZoneUri(index, port))));
                 // A reader in this process opens the zones by their URIs.
                 SimulatedStore.setProcessCredentials();
             }
         }
         logZones.forEach(zone -> zone.server().waitUntilListening());
         logZones.stream().skip(1).forEach(LogZone::addCrossZoneDelay);
+    }
+
+    private URI applyStoreSettings(URI simulatorUri) {
+        return config.isStoreManaged ? SimulatedStore.declareManaged(simulatorUri) : simulatorUri;
     }
 
     private ServerProcess startSimulator(

@@ -54,6 +54,12 @@ public final class ServerProcess {
         waitUntilListening();
     }
 
+    /** Like {@link #restart()}, and adds {@code arguments} to the command line of this and each later start. */
+    public synchronized void restart(List<String> arguments) {
+        command.addArguments(arguments);
+        restart();
+    }
+
     void waitUntilListening() {
         Polling.waitUntil(name + " to listen on " + getAddress(), LocalCluster.START_TIMEOUT, () -> {
             process.checkAlive();

@@ -8,6 +8,8 @@ public final class SimulatedStore {
 
     private static final String URI_PREFIX = "s3://varve-simulator?endpoint=http://" + Ports.HOST + ":";
 
+    private static final String MANAGED_PARAMETER = "&managed=true";
+
     private SimulatedStore() {}
 
     /** Makes this process sign its S3 requests with placeholder credentials. */
@@ -25,8 +27,13 @@ public final class SimulatedStore {
         return URI.create(URI_PREFIX + port);
     }
 
+    static URI declareManaged(URI uri) {
+        return URI.create(uri + MANAGED_PARAMETER);
+    }
+
     /** Whether {@code uri} has the form that {@link LocalCluster#getStoreUri} returns for a simulator. */
     public static boolean isSimulatorUri(String uri) {
-        return uri.startsWith(URI_PREFIX) && uri.substring(URI_PREFIX.length()).matches("\\d+");
+        return uri.startsWith(URI_PREFIX)
+                && uri.substring(URI_PREFIX.length()).matches("\\d+(" + MANAGED_PARAMETER + ")?");
     }
 }

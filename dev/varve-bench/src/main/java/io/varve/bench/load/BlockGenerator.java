@@ -3,9 +3,6 @@ package io.varve.bench.load;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.protocol.BlockCodec;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -14,22 +11,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Makes unique blocks of trace spans that compress about 2:1, to a given stored size. A block is a unique header
- * and a random slice of a corpus, so making one costs a copy. Instances are thread-safe.
+ * Makes unique blocks of a given stored size. A block is a unique header and a random slice of a corpus, so making one
+ * costs a copy. Instances are thread-safe.
  */
 public final class BlockGenerator {
-    /** A trace id, a request id, a span id and a parent span id. */
-    private static final int ID_BYTES = 48;
-
-    /** A fixed-width field. Rows with more text cost the workers 2 to 4 times the CPU for the same stored size. */
-    static final int NAME_BYTES = 56;
-
-    static final String SPAN_NAME = "POST /v2/orders";
-
-    static final int ROW_BYTES = ID_BYTES + NAME_BYTES + Long.BYTES;
-    private static final int HEADER_BYTES = 12;
+    private static final int MIN_SLICE_BYTES = 12;
     private static final int CALIBRATION_BYTES = 256 << 10;
 
+    private final ContentFormat format;
     private final long generatorId;
     private final byte[] corpus;
 
@@ -37,10 +26,15 @@ public final class BlockGenerator {
     private final NavigableMap<Double, Integer> lengths = new TreeMap<>();
 
     public BlockGenerator(int maxStoredBytes, RandomGenerator random) {
+        this(ContentFormat.SPANS, maxStoredBytes, random);
+    }
+
+    BlockGenerator(ContentFormat format, int maxStoredBytes, RandomGenerator random) {
+        this.format = format;
         generatorId = random.nextLong();
-        corpus = createCorpus(Math.max(4 << 20, 6 * maxStoredBytes), random);
+        corpus = format.createCorpus(Math.max(4 << 20, format.corpusFactor * maxStoredBytes), random);
         double storedBytes = 0;
-        for (int length = 2 * HEADER_BYTES; storedBytes <= maxStoredBytes; length += length / 2) {
+        for (int length = format.headerBytes + MIN_SLICE_BYTES; storedBytes <= maxStoredBytes; length += length / 2) {
             storedBytes = measureStoredBytes(length);
             lengths.put(storedBytes, length);
         }
@@ -55,11 +49,18 @@ public final class BlockGenerator {
                 sequence, lower.getValue() + (int) Math.round(fraction * (upper.getValue() - lower.getValue())));
     }
 
+    /** Makes {@code block} differ from every block with another {@code sequence}. */
+    void writeHeader(byte[] block, int sequence) {
+        format.writeHeader(block, generatorId, sequence);
+    }
+
+    int getHeaderBytes() {
+        return format.headerBytes;
+    }
+
     private byte[] sliceCorpus(int sequence, int length) {
-        int offset =
-                new SplittableRandom(generatorId + sequence).nextInt((corpus.length - length) / ROW_BYTES) * ROW_BYTES;
-        byte[] block = Arrays.copyOfRange(corpus, offset, offset + length);
-        ByteBuffer.wrap(block).putLong(generatorId).putInt(sequence);
+        byte[] block = format.sliceCorpus(corpus, length, new SplittableRandom(generatorId + sequence));
+        writeHeader(block, sequence);
         return block;
     }
 
@@ -70,18 +71,5 @@ public final class BlockGenerator {
                         .size())
                 .average()
                 .orElseThrow();
-    }
-
-    private static byte[] createCorpus(int length, RandomGenerator random) {
-        ByteBuffer rows = ByteBuffer.allocate(length);
-        long startNanos = random.nextLong(1L << 60);
-        byte[] name = Arrays.copyOf(SPAN_NAME.getBytes(StandardCharsets.UTF_8), NAME_BYTES);
-        byte[] ids = new byte[ID_BYTES];
-        for (int offset = 0; offset + ROW_BYTES <= length; offset += ROW_BYTES) {
-            startNanos += (long) (random.nextExponential() * 1e7);
-            random.nextBytes(ids);
-            rows.position(offset).put(ids).put(name).putLong(startNanos);
-        }
-        return rows.array();
     }
 }

@@ -14,6 +14,7 @@ import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
+import io.varve.simulator.BodySampling;
 import io.varve.table.Table;
 import io.varve.table.WriteOptions;
 import java.io.IOException;
@@ -24,8 +25,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,12 +37,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests through the public client, with its default timeouts and limits. */
 public final class ClientDriver implements Driver {
+    /** With discarded bodies, an older block may be unreadable. */
+    private static final long MAX_KEPT_AGE_MICROS = TimeUnit.MICROSECONDS.convert(BodySampling.DEFAULT_DELAY) / 2;
+
     private final List<VarveClient> clients;
+    private final List<String> databaseNames;
 
-    /** By client and database. */
-    private final Database[][] databases;
+    /** By database. A table remembers its schema, so it stays with one client. */
+    private final Map<Integer, Table> tables = new ConcurrentHashMap<>();
 
-    private final Map<Database, Table> tables = new ConcurrentHashMap<>();
     private final Traffic traffic;
     private final int firstConditionalIndex;
 
@@ -54,6 +61,9 @@ public final class ClientDriver implements Driver {
     /** Tracked only for uncached reads. */
     private final @Nullable Set<BlockKey> removedBlocks;
 
+    /** Tracked only if blocks have a lifetime. Compaction replaces those of a typed table, so workers cannot remove them. */
+    private final @Nullable LiveBlocks liveBlocks;
+
     private final LossyTransport.Selection losses;
 
     private record BlockKey(int databaseIndex, long blockId) {}
@@ -64,18 +74,22 @@ public final class ClientDriver implements Driver {
         Traffic.Stress stress = spec.traffic().stress();
         removedBlocks = stress.uncachedReadsPerSecond() > 0 ? ConcurrentHashMap.newKeySet() : null;
         losses = new LossyTransport.Selection(stress.lostShare());
-        clients = Stream.generate(() -> connectClient(endpoints, environment, stress.lostShare() > 0 ? losses : null))
+        liveBlocks = traffic.lifecycle().blockLifetimeSeconds() > 0 && !stress.appendsRows()
+                ? new LiveBlocks(traffic, spec.workerCount())
+                : null;
+        // Callbacks that only write a log record need no thread. Decompressing large reads on the event loop would
+        // delay commits.
+        Executor callbacks =
+                traffic.lifecycle().equals(Lifecycle.NONE) ? Runnable::run : Executors.newCachedThreadPool();
+        clients = Stream.generate(
+                        () -> connectClient(endpoints, environment, callbacks, stress.lostShare() > 0 ? losses : null))
                 .limit(spec.clientsPerWorker())
                 .toList();
-        databases = clients.stream()
-                .map(client -> IntStream.range(0, count)
-                        .mapToObj(spec::getDatabaseName)
-                        .map(client::getDatabase)
-                        .toArray(Database[]::new))
-                .toArray(Database[][]::new);
+        databaseNames =
+                IntStream.range(0, count).mapToObj(spec::getDatabaseName).toList();
         int firstQuietIndex = count == 1 ? 0 : new DatabaseDistribution(count).getFirstQuietIndex();
         firstConditionalIndex = spec.traffic().expectsVersions() ? firstQuietIndex : count;
-        knownVersions = new AtomicLongArray(count);
+        knownVersions = new AtomicLongArray(traffic.computeBaseVersions());
         removableBlockIds = new AtomicLongArray(count);
     }
 
@@ -87,13 +101,12 @@ public final class ClientDriver implements Driver {
     }
 
     private static VarveClient connectClient(
-            String endpoints, Environment environment, LossyTransport.@Nullable Selection losses) {
-        // The callbacks only write a log record, so they need no thread of their own.
+            String endpoints, Environment environment, Executor callbacks, LossyTransport.@Nullable Selection losses) {
         VarveClient.Builder builder = VarveClient.builder()
                 .endpoints(endpoints)
                 .credentials(Credentials.fromEnvironment())
                 .environment(environment)
-                .callbackExecutor(Runnable::run);
+                .callbackExecutor(callbacks);
         if (losses != null) {
             builder.transport(new LossyTransport(GrpcTransport.forClient(Credentials.fromEnvironment()), losses));
         }
@@ -104,23 +117,38 @@ public final class ClientDriver implements Driver {
 
     @Override
     public CompletableFuture<Result> sendCommit(LoggedOperation commit, byte[] content) {
-        int index = commit.getDatabaseIndex();
+        return traffic.stress().appendsRows()
+                ? appendRows(commit, SpanRows.roundToWholeRows(content))
+                : commitBlock(commit, newCommit(commit).addBlock(LoadSpec.TABLE, content));
+    }
+
+    @Override
+    public CompletableFuture<Result> sendCompressedCommit(LoggedOperation commit, byte[] content, byte[] frame) {
+        return commitBlock(commit, newCommit(commit).addBlock(LoadSpec.TABLE, content, new byte[0], unused -> frame));
+    }
+
+    private CompletableFuture<Result> appendRows(LoggedOperation commit, byte[] spans) {
+        commit.setContentHash(SpanRows.sumRowHashes(spans));
+        losses.sampleCommit(commit);
+        Table table = tables.computeIfAbsent(
+                commit.getDatabaseIndex(), index -> new Table(selectDatabaseHandle(index), LoadSpec.TABLE));
+        WriteOptions options = WriteOptions.DEFAULT.withIdempotencyKey(commit.isKeyed() ? createKey() : null);
+        return recordCommit(commit, table.appendAsync(SpanRows.convertToRows(spans), options));
+    }
+
+    private CommitBuilder newCommit(LoggedOperation commit) {
+        CommitBuilder builder = selectDatabaseHandle(commit.getDatabaseIndex()).newCommit();
+        return commit.isKeyed() ? builder.idempotencyKey(createKey()) : builder;
+    }
+
+    /** Returns a random idempotency key. */
+    public static String createKey() {
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        String key = commit.isKeyed() ? new UUID(random.nextLong(), random.nextLong()).toString() : null;
-        if (traffic.stress().appendsRows()) {
-            byte[] spans = SpanRows.roundToWholeRows(content);
-            commit.setContent(spans);
-            losses.sampleCommit(commit);
-            Table table = tables.computeIfAbsent(
-                    selectDatabaseHandle(index), database -> new Table(database, LoadSpec.TABLE));
-            return recordCommit(
-                    commit,
-                    table.appendAsync(SpanRows.convertToRows(spans), WriteOptions.DEFAULT.withIdempotencyKey(key)));
-        }
-        CommitBuilder builder = selectDatabaseHandle(index).newCommit().addBlock(LoadSpec.TABLE, content);
-        if (key != null) {
-            builder.idempotencyKey(key);
-        }
+        return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+
+    private CompletableFuture<Result> commitBlock(LoggedOperation commit, CommitBuilder builder) {
+        int index = commit.getDatabaseIndex();
         if (index >= firstConditionalIndex) {
             commit.setExpectedVersion(knownVersions.get(index));
             builder.expectVersion(commit.getExpectedVersion());
@@ -143,6 +171,9 @@ public final class ClientDriver implements Driver {
                 commit.setReceipt(receipt.version(), receipt.firstBlockId());
                 observeVersion(index, receipt.version());
                 removableBlockIds.set(index, receipt.firstBlockId());
+                if (liveBlocks != null) {
+                    liveBlocks.addBlock(commit);
+                }
                 return Result.SUCCEEDED;
             }
             if (Futures.unwrapCause(error) instanceof VersionConflictException conflict) {
@@ -155,16 +186,19 @@ public final class ClientDriver implements Driver {
 
     @Override
     public CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation commit) {
-        if (read.getKind() == Kind.UNCACHED_READ && commit != null) {
-            return readAtLatestVersion(commit);
-        }
         int index = read.getDatabaseIndex();
-        if (read.getKind() == Kind.BLOCK_READ && commit != null) {
-            return selectDatabaseHandle(index)
-                    .getSnapshotAsync(commit.getVersion())
-                    .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, commit.getBlockId()))
-                    .thenApply(content ->
-                            commit.hasContent(traffic.decodeBlock(content)) ? Result.SUCCEEDED : Result.INCORRECT);
+        LoggedOperation liveCommit =
+                read.getKind() == Kind.LIVE_BLOCK_READ && liveBlocks != null ? liveBlocks.drawCommit(index) : null;
+        if (liveCommit != null) {
+            return readAtLatestVersion(read, liveCommit);
+        }
+        if (commit != null && read.getKind() != Kind.LATEST_VERSION_READ && isBodyKept(read, commit)) {
+            return read.getKind() == Kind.UNCACHED_READ
+                    ? readAtLatestVersion(read, commit)
+                    : selectDatabaseHandle(commit.getDatabaseIndex())
+                            .getSnapshotAsync(commit.getVersion())
+                            .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, commit.getBlockId()))
+                            .thenApply(content -> checkContent(read, commit, content));
         }
         read.setKind(Kind.LATEST_VERSION_READ);
         long minVersion = knownVersions.get(index);
@@ -186,26 +220,42 @@ public final class ClientDriver implements Driver {
         return new Report();
     }
 
+    private boolean isBodyKept(LoggedOperation read, LoggedOperation commit) {
+        return !traffic.payload().discardsBodies()
+                || read.getScheduledMicros() - commit.getScheduledMicros() < MAX_KEPT_AGE_MICROS;
+    }
+
+    private Result checkContent(LoggedOperation read, LoggedOperation commit, byte[] content) {
+        read.setReadBytes(commit.getNominalBytes());
+        return traffic.hashBlock(content) == commit.getContentHash() ? Result.SUCCEEDED : Result.INCORRECT;
+    }
+
     /** The block may be absent only if this worker has asked to remove it meanwhile. */
-    private CompletableFuture<Result> readAtLatestVersion(LoggedOperation commit) {
+    private CompletableFuture<Result> readAtLatestVersion(LoggedOperation read, LoggedOperation commit) {
         return selectDatabaseHandle(commit.getDatabaseIndex())
                 .getSnapshotAsync()
                 .thenCompose(snapshot -> snapshot.readBlockAsync(LoadSpec.TABLE, commit.getBlockId()))
                 .handle((content, error) -> {
-                    if (error != null && !(Futures.unwrapCause(error) instanceof NotFoundException)) {
+                    if (error == null) {
+                        return checkContent(read, commit, content);
+                    }
+                    if (!(Futures.unwrapCause(error) instanceof NotFoundException)) {
                         throw new CompletionException(Futures.unwrapCause(error));
                     }
-                    boolean isCorrect =
-                            error == null ? commit.hasContent(traffic.decodeBlock(content)) : isBlockRemoved(commit);
-                    return isCorrect ? Result.SUCCEEDED : Result.INCORRECT;
+                    boolean isRemoved = liveBlocks == null ? isBlockRemoved(commit) : !liveBlocks.containsBlock(commit);
+                    return isRemoved ? Result.SUCCEEDED : Result.INCORRECT;
                 });
     }
 
     private Database selectDatabaseHandle(int databaseIndex) {
-        return databases[ThreadLocalRandom.current().nextInt(databases.length)][databaseIndex];
+        return clients.get(ThreadLocalRandom.current().nextInt(clients.size()))
+                .getDatabase(databaseNames.get(databaseIndex));
     }
 
     private long takeBlockToRemove(LoggedOperation commit) {
+        if (liveBlocks != null) {
+            return liveBlocks.takeOldestBlock(commit.getDatabaseIndex());
+        }
         if (!commit.isReplacing() && !dueReplacements.tryAcquire()) {
             return 0;
         }

@@ -10,11 +10,16 @@ public interface Driver {
     /** Completes once {@code content}, which is uncompressed, is durable. A failed future counts as uncertain. */
     CompletableFuture<Result> sendCommit(LoggedOperation commit, byte[] content);
 
+    /** Like {@link #sendCommit}. A driver that can send a zstd frame uses {@code frame} instead of compressing {@code content}. */
+    default CompletableFuture<Result> sendCompressedCommit(LoggedOperation commit, byte[] content, byte[] frame) {
+        return sendCommit(commit, content);
+    }
+
     /**
      * A failed future counts as a failed read.
      *
-     * @param commit a commit that was acknowledged to this worker: a random one for an uncached read, and otherwise
-     *     the newest to the same database
+     * @param commit a commit that was acknowledged to this worker: the newest to the same database for a block read,
+     *     and otherwise a random one that suits the kind of {@code read}
      */
     CompletableFuture<Result> sendRead(LoggedOperation read, @Nullable LoggedOperation commit);
 

@@ -1,11 +1,13 @@
 package io.varve.bench.load;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.bench.load.LoggedOperation.Result;
 import io.varve.client.RejectedException;
 import io.varve.protocol.runtime.Futures;
 import java.lang.invoke.VarHandle;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -26,9 +28,11 @@ final class LoadGenerator {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_LOGGED_ERRORS = 10;
     private static final int MAX_COMMIT_DRAWS = 32;
+    private static final long MAX_RECENT_AGE_MICROS = 2_000_000;
 
     private final OperationLog log;
     private final BlockGenerator blocks;
+    private final @Nullable PrecompressedBlocks precompressedBlocks;
     private final Driver driver;
     private final long maxInFlightBytes;
     private final CountDownLatch unanswered;
@@ -39,14 +43,17 @@ final class LoadGenerator {
     /** By database, one more than the log index of the last acknowledged commit. */
     private final AtomicIntegerArray lastCommits;
 
-    LoadGenerator(OperationLog log, int databaseCount, Driver driver, long maxInFlightBytes, RandomGenerator random) {
+    LoadGenerator(OperationLog log, Traffic traffic, Driver driver, long maxInFlightBytes, RandomGenerator random) {
         this.log = log;
         this.blocks = new BlockGenerator(
-                log.stream().mapToInt(LoggedOperation::getNominalBytes).max().orElse(0), random);
+                traffic.payload().format(),
+                log.stream().mapToInt(LoggedOperation::getNominalBytes).max().orElse(0),
+                random);
+        this.precompressedBlocks = traffic.payload().usesPrecompression() ? new PrecompressedBlocks(blocks, log) : null;
         this.driver = driver;
         this.maxInFlightBytes = maxInFlightBytes;
         this.unanswered = new CountDownLatch(log.size());
-        this.lastCommits = new AtomicIntegerArray(databaseCount);
+        this.lastCommits = new AtomicIntegerArray(traffic.databaseCount());
     }
 
     /**
@@ -69,7 +76,7 @@ final class LoadGenerator {
     private void sendRequests(RunClock clock, int tickMicros) {
         for (int index = nextIndex.getAndIncrement(); index < log.size(); index = nextIndex.getAndIncrement()) {
             LoggedOperation operation = log.get(index);
-            byte[] content = operation.isCommit() ? blocks.createBlock(index, operation.getNominalBytes()) : null;
+            byte[] content = operation.isCommit() ? createBlock(operation) : null;
             if (content != null) {
                 operation.setContent(content);
             }
@@ -81,24 +88,47 @@ final class LoadGenerator {
         }
     }
 
+    private byte[] createBlock(LoggedOperation commit) {
+        return precompressedBlocks == null
+                ? blocks.createBlock(commit.getIndex(), commit.getNominalBytes())
+                : precompressedBlocks.createBlock(commit);
+    }
+
     private CompletableFuture<Result> sendRequest(LoggedOperation operation, byte @Nullable [] content) {
         if (inFlightBytes.addAndGet(getHeapBytes(operation)) > maxInFlightBytes) {
             return CompletableFuture.completedFuture(Result.FAILED);
         }
         if (content != null) {
-            return driver.sendCommit(operation, content);
+            return precompressedBlocks == null
+                    ? driver.sendCommit(operation, content)
+                    : driver.sendCompressedCommit(
+                            operation, content, precompressedBlocks.createFrame(operation, content));
         }
-        if (operation.getKind() == LoggedOperation.Kind.UNCACHED_READ) {
-            return driver.sendRead(operation, drawLiveCommit(operation.getIndex()));
-        }
-        int lastIndex = lastCommits.get(operation.getDatabaseIndex()) - 1;
-        return driver.sendRead(operation, lastIndex < 0 ? null : log.get(lastIndex));
+        return driver.sendRead(operation, selectCommit(operation));
     }
 
-    /** Returns null if no draw below {@code endIndex} finds a commit with a live block, as at the start of a run. */
-    private @Nullable LoggedOperation drawLiveCommit(int endIndex) {
-        for (int attempt = 0; attempt < MAX_COMMIT_DRAWS && endIndex > 0; attempt++) {
-            LoggedOperation candidate = log.get(ThreadLocalRandom.current().nextInt(endIndex));
+    private @Nullable LoggedOperation selectCommit(LoggedOperation read) {
+        return switch (read.getKind()) {
+            case UNCACHED_READ -> drawLiveCommit(0, read.getIndex());
+            case RECENT_BLOCK_READ, LIVE_BLOCK_READ ->
+                drawLiveCommit(findScheduledIndex(read.getScheduledMicros() - MAX_RECENT_AGE_MICROS), read.getIndex());
+            default -> {
+                int lastIndex = lastCommits.get(read.getDatabaseIndex()) - 1;
+                yield lastIndex < 0 ? null : log.get(lastIndex);
+            }
+        };
+    }
+
+    /** Returns the index of an operation at {@code micros}, or else of the first one after it. */
+    private int findScheduledIndex(long micros) {
+        int result = Collections.binarySearch(Lists.transform(log, LoggedOperation::getScheduledMicros), micros);
+        return result >= 0 ? result : -result - 1;
+    }
+
+    /** Returns null if no draw in the range finds a commit with a live block, as at the start of a run. */
+    private @Nullable LoggedOperation drawLiveCommit(int startIndex, int endIndex) {
+        for (int attempt = 0; attempt < MAX_COMMIT_DRAWS && endIndex > startIndex; attempt++) {
+            LoggedOperation candidate = log.get(ThreadLocalRandom.current().nextInt(startIndex, endIndex));
             boolean isAcknowledged = candidate.isAcknowledgedCommit();
             VarHandle.acquireFence();
             if (isAcknowledged && !driver.isBlockRemoved(candidate)) {

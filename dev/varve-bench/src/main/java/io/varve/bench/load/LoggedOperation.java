@@ -16,7 +16,11 @@ public final class LoggedOperation {
         LATEST_VERSION_READ,
         BLOCK_READ,
         /** A read of a uniformly random block at the latest version. That block determines the database. */
-        UNCACHED_READ
+        UNCACHED_READ,
+        /** A read of a random block among those that the worker has just committed. That block determines the database. */
+        RECENT_BLOCK_READ,
+        /** A read of a random live block that the worker committed to the database, at the latest version. */
+        LIVE_BLOCK_READ
     }
 
     public enum Result {
@@ -47,6 +51,9 @@ public final class LoggedOperation {
     private static final int REMOVED_BLOCK_ID = 48;
     private static final int VERSION = 56;
     private static final int BLOCK_ID = 64;
+
+    /** A read has no receipt, so it uses that field. */
+    private static final int READ_BYTES = VERSION;
 
     private static final int KEYED_FLAG = 1;
     private static final int REPLACING_FLAG = 2;
@@ -90,7 +97,20 @@ public final class LoggedOperation {
     }
 
     public void setContent(byte[] content) {
-        buffer.putLong(offset + CONTENT_HASH, truncateHash(BlockCodec.hashContent(content)));
+        setContentHash(truncateHash(BlockCodec.hashContent(content)));
+    }
+
+    public void setContentHash(long hash) {
+        buffer.putLong(offset + CONTENT_HASH, hash);
+    }
+
+    void setReadBytes(int nominalBytes) {
+        buffer.putLong(offset + READ_BYTES, nominalBytes);
+    }
+
+    /** Returns the nominal size of the block that this read fetched, or 0. */
+    public long getReadBytes() {
+        return buffer.getLong(offset + READ_BYTES);
     }
 
     public void setExpectedVersion(long version) {

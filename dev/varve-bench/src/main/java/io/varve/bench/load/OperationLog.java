@@ -7,9 +7,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.AbstractList;
 import java.util.Objects;
+import java.util.RandomAccess;
 
 /** Every request of one worker, off the heap so that millions of records cost no garbage collection. */
-public final class OperationLog extends AbstractList<LoggedOperation> {
+public final class OperationLog extends AbstractList<LoggedOperation> implements RandomAccess {
     /** Keeps a log, with the variance of its arrival count, inside one buffer. */
     static final int MAX_EXPECTED_COUNT = 25_000_000;
 

@@ -5,6 +5,8 @@ import java.util.random.RandomGenerator;
 
 /** Draws all of a worker's requests before the run, so that no reply can influence an arrival time. */
 final class Schedule {
+    private static final double RECENT_READ_SHARE = 0.9;
+
     private Schedule() {}
 
     static OperationLog createLog(LoadSpec spec, int workerIndex, RandomGenerator random) {
@@ -33,8 +35,11 @@ final class Schedule {
                         traffic.blockSizes().sampleBytes(random),
                         random.nextDouble() < traffic.keyedShare(),
                         random.nextDouble() < traffic.replacingShare());
-            } else if (draw > 1 + traffic.readsPerCommit()) {
+            } else if (draw > 1 + traffic.readsPerCommit() + traffic.lifecycle().blockReadsPerCommit()) {
                 operation.setSchedule(Kind.UNCACHED_READ, micros, databaseIndex);
+            } else if (draw > 1 + traffic.readsPerCommit()) {
+                Kind kind = random.nextDouble() < RECENT_READ_SHARE ? Kind.RECENT_BLOCK_READ : Kind.LIVE_BLOCK_READ;
+                operation.setSchedule(kind, micros, databaseIndex);
             } else {
                 Kind kind = random.nextBoolean() ? Kind.LATEST_VERSION_READ : Kind.BLOCK_READ;
                 operation.setSchedule(kind, micros, databaseIndex);

@@ -1,7 +1,8 @@
 package io.varve.bench.load;
 
-import static io.varve.bench.load.BlockGenerator.ROW_BYTES;
+import static io.varve.bench.load.ContentFormat.SPAN_BYTES;
 
+import com.google.common.hash.Hashing;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.TableSchema;
@@ -20,7 +21,7 @@ import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 
-/** Converts between the spans of a {@link BlockGenerator} and the rows of a typed table. */
+/** Converts between {@link ContentFormat#SPANS} and the rows of a typed table. */
 final class SpanRows {
     private static final TableSchema SCHEMA = TableSchema.of(
             new Column("trace_id", new ColumnType("UUID")),
@@ -36,7 +37,18 @@ final class SpanRows {
     private SpanRows() {}
 
     static byte[] roundToWholeRows(byte[] spans) {
-        return Arrays.copyOf(spans, Math.max(1, spans.length / ROW_BYTES) * ROW_BYTES);
+        return Arrays.copyOf(spans, Math.max(1, spans.length / SPAN_BYTES) * SPAN_BYTES);
+    }
+
+    /** Returns a hash that is the sum of those of any partition of {@code spans}, so that compaction preserves a table's total. */
+    static long sumRowHashes(byte[] spans) {
+        long sum = 0;
+        for (int offset = 0; offset < spans.length; offset += SPAN_BYTES) {
+            sum += Hashing.farmHashFingerprint64()
+                    .hashBytes(spans, offset, SPAN_BYTES)
+                    .asLong();
+        }
+        return sum;
     }
 
     /** The result is valid until this thread's next call. */
@@ -54,12 +66,12 @@ final class SpanRows {
                     values.getDataBuffer().setBytes((long) index * width, spans, offset, width);
                     offset += width;
                 } else {
-                    ((VarCharVector) vector).setSafe(index, spans, offset, BlockGenerator.SPAN_NAME.length());
-                    offset += BlockGenerator.NAME_BYTES;
+                    ((VarCharVector) vector).setSafe(index, spans, offset, ContentFormat.SPAN_NAME.length());
+                    offset += ContentFormat.SPAN_NAME_BYTES;
                 }
             }
         }
-        rows.setRowCount(spans.length / ROW_BYTES);
+        rows.setRowCount(spans.length / SPAN_BYTES);
         return rows;
     }
 
@@ -68,7 +80,7 @@ final class SpanRows {
         try (ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayInputStream(block), ALLOCATOR)) {
             reader.loadNextBatch();
             VectorSchemaRoot rows = reader.getVectorSchemaRoot();
-            byte[] spans = new byte[rows.getRowCount() * ROW_BYTES];
+            byte[] spans = new byte[rows.getRowCount() * SPAN_BYTES];
             for (int index = 0, offset = 0; offset < spans.length; index++) {
                 for (FieldVector vector : rows.getFieldVectors()) {
                     if (vector instanceof TimeStampVector times) {
@@ -81,7 +93,7 @@ final class SpanRows {
                     } else {
                         byte[] name = ((VarCharVector) vector).get(index);
                         System.arraycopy(name, 0, spans, offset, name.length);
-                        offset += BlockGenerator.NAME_BYTES;
+                        offset += ContentFormat.SPAN_NAME_BYTES;
                     }
                 }
             }

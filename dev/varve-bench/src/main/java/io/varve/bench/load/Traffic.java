@@ -2,6 +2,9 @@ package io.varve.bench.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.varve.protocol.BlockCodec;
+import java.util.stream.IntStream;
+
 /**
  * The requests that all workers offer together.
  *
@@ -17,7 +20,9 @@ public record Traffic(
         double keyedShare,
         double replacingShare,
         boolean expectsVersions,
-        Stress stress) {
+        Stress stress,
+        Payload payload,
+        Lifecycle lifecycle) {
     private static final int MAX_DATABASE_COUNT = 10_000_000;
 
     /**
@@ -44,6 +49,12 @@ public record Traffic(
                 "The database count is %s; expected 1 to %s",
                 databaseCount,
                 MAX_DATABASE_COUNT);
+        checkArgument(
+                !stress.appendsRows() || (payload.format() == ContentFormat.SPANS && !payload.usesPrecompression()),
+                "--rows makes its own typed blocks, and excludes --content json and --precompressed");
+        checkArgument(
+                !payload.discardsBodies() || stress.uncachedReadsPerSecond() == 0,
+                "--uncached-reads needs old blocks, and excludes --store-discards-bodies");
     }
 
     public Traffic(
@@ -62,7 +73,9 @@ public record Traffic(
                 keyedShare,
                 replacingShare,
                 expectsVersions,
-                new Stress(0, 0, false));
+                new Stress(0, 0, false),
+                Payload.DEFAULT,
+                Lifecycle.NONE);
     }
 
     /** Returns unconditional commits of one block each, without reads. */
@@ -72,7 +85,17 @@ public record Traffic(
 
     /** Returns the same mix of requests at another scale. */
     public Traffic withScale(double rate, int count, BlockSizes sizes) {
-        return new Traffic(rate, readsPerCommit, count, sizes, keyedShare, replacingShare, expectsVersions, stress);
+        return new Traffic(
+                rate,
+                readsPerCommit,
+                count,
+                sizes,
+                keyedShare,
+                replacingShare,
+                expectsVersions,
+                stress,
+                payload,
+                lifecycle);
     }
 
     public Traffic withRate(double rate) {
@@ -80,6 +103,26 @@ public record Traffic(
     }
 
     public Traffic withStress(Stress newStress) {
+        return withAdditions(newStress, payload, lifecycle);
+    }
+
+    public Traffic withPayload(Payload newPayload) {
+        return withAdditions(stress, newPayload, lifecycle);
+    }
+
+    public Traffic withLifecycle(Lifecycle newLifecycle) {
+        return withAdditions(stress, payload, newLifecycle);
+    }
+
+    /** Returns the version that each database has before the load. */
+    public long[] computeBaseVersions() {
+        DatabaseDistribution distribution = new DatabaseDistribution(databaseCount);
+        return IntStream.range(0, databaseCount)
+                .mapToLong(index -> Math.round(lifecycle.keyCount() * distribution.getShare(index)))
+                .toArray();
+    }
+
+    private Traffic withAdditions(Stress newStress, Payload newPayload, Lifecycle newLifecycle) {
         return new Traffic(
                 commitsPerSecond,
                 readsPerCommit,
@@ -88,15 +131,20 @@ public record Traffic(
                 keyedShare,
                 replacingShare,
                 expectsVersions,
-                newStress);
+                newStress,
+                newPayload,
+                newLifecycle);
     }
 
-    /** Returns the content that the generator made, given the content of its stored {@code block}. */
-    public byte[] decodeBlock(byte[] block) {
-        return stress.appendsRows() ? SpanRows.convertToSpans(block) : block;
+    /** Returns the hash that the log has for the commit whose stored block has the content {@code block}. */
+    public long hashBlock(byte[] block) {
+        return stress.appendsRows()
+                ? SpanRows.sumRowHashes(SpanRows.convertToSpans(block))
+                : LoggedOperation.truncateHash(BlockCodec.hashContent(block));
     }
 
     double getOperationsPerSecond() {
-        return commitsPerSecond * (1 + readsPerCommit) + stress.uncachedReadsPerSecond();
+        return commitsPerSecond * (1 + readsPerCommit + lifecycle.blockReadsPerCommit())
+                + stress.uncachedReadsPerSecond();
     }
 }

@@ -54,8 +54,7 @@ public final class Worker {
         OperationLog log = Schedule.createLog(spec, assignment.workerIndex(), random);
         Driver driver = driverFactory.apply(assignment.address(), spec);
         long maxInFlightBytes = Runtime.getRuntime().maxMemory() / 3;
-        LoadGenerator generator =
-                new LoadGenerator(log, spec.traffic().databaseCount(), driver, maxInFlightBytes, random);
+        LoadGenerator generator = new LoadGenerator(log, spec.traffic(), driver, maxInFlightBytes, random);
         System.out.println(READY);
 
         int tickMicros =

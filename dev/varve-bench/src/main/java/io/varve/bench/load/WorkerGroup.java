@@ -99,7 +99,12 @@ public final class WorkerGroup implements AutoCloseable {
         double requestBytes = traffic.blockSizes().getMeanBytes() + LoadGenerator.REQUEST_OVERHEAD_BYTES;
         long bytesPerSecond = (long)
                 (Collections.max(spec.rateFactors()) * traffic.commitsPerSecond() * requestBytes / spec.workerCount());
-        long heapMib = Math.min(4096, 192 + spec.clientsPerWorker() / 4 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
+        // A block of JSON is five times its stored size, and the corpus and the templates are larger still.
+        long contentMib = traffic.payload().equals(Payload.DEFAULT)
+                ? 0
+                : traffic.blockSizes().highBytes() >> 13;
+        long heapMib = Math.min(
+                4096, 192 + contentMib + spec.clientsPerWorker() / 4 + ((bytesPerSecond * HEAP_SECONDS) >> 20));
         // Without a limit, each of many JVMs sizes its thread pools for the whole machine.
         int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / spec.workerCount());
         return List.of(

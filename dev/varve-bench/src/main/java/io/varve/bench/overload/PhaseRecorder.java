@@ -78,7 +78,7 @@ final class PhaseRecorder {
                     second == 0
                             ? 0
                             : simulator.getCounters().requests().stream()
-                                    .filter(row -> row.keyClass() != KeyClass.OTHER)
+                                    .filter(row -> row.keyClass() != KeyClass.REFERENCE)
                                     .mapToLong(Counters.Row::requestCount)
                                     .sum());
         }

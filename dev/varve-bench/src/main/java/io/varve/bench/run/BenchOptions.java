@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static picocli.CommandLine.ScopeType.INHERIT;
 
 import io.varve.bench.load.BlockSizes;
+import io.varve.bench.load.ContentFormat;
 import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.Payload;
 import io.varve.bench.load.Traffic;
 import io.varve.bench.load.Window;
 import io.varve.bench.peer.Peer;
@@ -35,7 +37,7 @@ public final class BenchOptions {
             names = "--duration",
             scope = INHERIT,
             paramLabel = "TIME",
-            description = "Measured time. Default: 20s, 30s for failover, 30m for soak.")
+            description = "Measured time. Default: 20s, 45s for failover, 60s for steady, 30m for soak.")
     @Nullable
     Duration duration;
 
@@ -43,7 +45,7 @@ public final class BenchOptions {
             names = "--warmup",
             scope = INHERIT,
             paramLabel = "TIME",
-            description = "Unmeasured load before it. Default: 30s.")
+            description = "Unmeasured load before it. Default: 30s, 60s for steady.")
     Duration warmUp = Duration.ofSeconds(30);
 
     @Option(names = "--rate", scope = INHERIT, paramLabel = "N", description = "Commits a second to offer.")
@@ -62,6 +64,26 @@ public final class BenchOptions {
     @Nullable
     Integer blockSize;
 
+    @Option(
+            names = "--content",
+            scope = INHERIT,
+            paramLabel = "KIND",
+            description = "The data in the blocks: spans or json. Default: spans, json for steady.")
+    @Nullable
+    ContentFormat contentFormat;
+
+    @Option(
+            names = "--precompressed",
+            scope = INHERIT,
+            description = "Workers compress their data before the run. Each block is still unique.")
+    boolean usesPrecompression;
+
+    @Option(
+            names = "--store-discards-bodies",
+            scope = INHERIT,
+            description = "The simulator keeps only a sample of the blocks that are older than 10 s.")
+    boolean discardsBodies;
+
     @Option(names = "--workers", scope = INHERIT, paramLabel = "N", description = "Number of worker processes.")
     @Nullable
     Integer workerCount;
@@ -70,7 +92,8 @@ public final class BenchOptions {
             names = "--clients-per-worker",
             scope = INHERIT,
             paramLabel = "N",
-            description = "Clients in each worker process, each with its own connections. Default: 1.")
+            description =
+                    "Clients in each worker process, each with its own connections. Default: 1, 2,400 in all for steady.")
     int clientsPerWorker = 1;
 
     @Option(
@@ -199,6 +222,14 @@ public final class BenchOptions {
         this.warmUp = warmUp;
     }
 
+    public void setClientsPerWorker(int clientsPerWorker) {
+        this.clientsPerWorker = clientsPerWorker;
+    }
+
+    public int getWorkerCount(int defaultCount) {
+        return Objects.requireNonNullElse(workerCount, defaultCount);
+    }
+
     public void setNodeCount(int nodeCount) {
         cluster.nodeCount = nodeCount;
     }
@@ -226,12 +257,19 @@ public final class BenchOptions {
     public LoadSpec createSpec(Traffic traffic, int defaultWorkerCount, Duration defaultDuration) {
         checkArgument(
                 endpoints == null || cluster.isDefault(),
-                "--nodes, --shards, --tls, --store-* and --node-* configure the benchmark's own cluster, and exclude --endpoints");
+                "--nodes, --shards, --tls, --custom-endpoint, --store-* and --node-* configure the benchmark's own cluster, and exclude --endpoints");
         checkArgument(
                 endpoints == null || peer == null,
                 "--peer needs the benchmark's own simulator, and excludes --endpoints");
         checkArgument(endpoints != null || simulators.isEmpty(), "--simulator needs --endpoints");
         checkArgument(peer != null || peerSettings.isEmpty(), "--peer-setting needs --peer");
+        checkArgument(
+                !discardsBodies || (peer == null && !cluster.isStoreOnDisk),
+                "--store-discards-bodies excludes --peer and --store-on-disk");
+        Payload payload = new Payload(
+                Objects.requireNonNullElse(contentFormat, traffic.payload().format()),
+                usesPrecompression || traffic.payload().usesPrecompression(),
+                discardsBodies);
         Stream.of(timeSeriesFile, histogramFile)
                 .filter(Objects::nonNull)
                 .forEach(file -> checkArgument(
@@ -240,9 +278,9 @@ public final class BenchOptions {
                         file));
         Duration end = warmUp.plus(Objects.requireNonNullElse(duration, defaultDuration));
         return new LoadSpec(
-                traffic,
+                traffic.withPayload(payload),
                 new Window(TimeUnit.MICROSECONDS.convert(warmUp), TimeUnit.MICROSECONDS.convert(end)),
-                Objects.requireNonNullElse(workerCount, defaultWorkerCount),
+                getWorkerCount(defaultWorkerCount),
                 clientsPerWorker,
                 namePrefix == null
                         ? "bench-"

@@ -8,6 +8,7 @@ import io.varve.bench.load.Traffic;
 import io.varve.bench.report.Report;
 import io.varve.localcluster.ClusterConfig;
 import io.varve.server.NodeOptions;
+import io.varve.simulator.BodySampling;
 import io.varve.simulator.Fault;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.LatencyProfile;
@@ -28,6 +29,12 @@ final class ClusterOptions {
 
     /** An estimate of the log records and index entries that the store holds for a commit, besides its block. */
     private static final int METADATA_BYTES = 1000;
+
+    /** A log keeps its segments for about this time, with hedged copies. */
+    private static final double LOG_SECONDS = 30;
+
+    /** With discarded bodies, the store keeps one in this many block objects. */
+    private static final int BODY_SAMPLE_INTERVAL = 16;
 
     /** SlateDB stores a block in its log, in a level 0 table and after compaction. */
     private static final int PEER_COPY_COUNT = 3;
@@ -82,6 +89,12 @@ final class ClusterOptions {
     boolean isStoreOnDisk;
 
     @Option(
+            names = "--custom-endpoint",
+            scope = INHERIT,
+            description = "Omits managed=true from the store's URI, so that nodes read their marker after each write.")
+    boolean hasCustomEndpoint;
+
+    @Option(
             names = "--node-jvm-option",
             scope = INHERIT,
             paramLabel = "OPTION",
@@ -105,10 +118,9 @@ final class ClusterOptions {
     /** Memory is touched before the run, because page faults on a virtual machine would dominate the tail. */
     ClusterConfig createConfig(Path directory, LoadSpec spec, Scenario scenario, boolean hasPeer) {
         Traffic traffic = spec.traffic();
-        double commitCount = traffic.commitsPerSecond() * spec.window().endMicros() / 1e6;
-        double blockBytes = traffic.blockSizes().getMeanBytes() * (hasPeer ? 1 + PEER_COPY_COUNT : 1);
-        long storeMib =
-                256 + (scenario.getStoredBytes() >> 20) + ((long) (commitCount * (blockBytes + METADATA_BYTES)) >> 20);
+        long storeMib = 256 + ((scenario.getStoredBytes() + estimateLoadBytes(spec, hasPeer)) >> 20);
+        long zoneMib = Math.min(storeMib, MEMORY_MIB / 10);
+        long mainMib = Math.min(storeMib, MEMORY_MIB / 2 - logZoneCount * zoneMib);
         ClusterConfig config = new ClusterConfig(directory).nodeCount(nodeCount).shardCount(shardCount);
         long heapMib = Math.min(4096, MEMORY_MIB / 4 / nodeCount);
         return config.profile(LatencyProfile.parseName(profileName))
@@ -123,13 +135,26 @@ final class ClusterOptions {
                 .secured(isSecured)
                 .logZoneCount(logZoneCount)
                 .zoneArguments(index -> List.of(
-                        "--seed=" + (spec.seed() + 1 + index),
-                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : Math.min(storeMib, MEMORY_MIB / 24))))
+                        "--seed=" + (spec.seed() + 1 + index), "--preallocate-mib=" + (isStoreOnDisk ? 0 : zoneMib)))
                 .durableStore(isStoreOnDisk)
+                .managedStore(!hasCustomEndpoint)
+                // Three quarters of this limit may hold objects.
+                .simulatorJvmOptions(List.of("-XX:MaxDirectMemorySize=" + MEMORY_MIB * 4 / 5 + "m"))
                 .simulatorArguments(List.of(
                         "--seed=" + spec.seed(),
+                        "--body-sample-interval=" + (traffic.payload().discardsBodies() ? BODY_SAMPLE_INTERVAL : 1),
                         "--latency-multiplier=" + latencyMultiplier,
-                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : Math.min(storeMib, MEMORY_MIB / 3))));
+                        "--preallocate-mib=" + (isStoreOnDisk ? 0 : mainMib)));
+    }
+
+    private static long estimateLoadBytes(LoadSpec spec, boolean hasPeer) {
+        Traffic traffic = spec.traffic();
+        double seconds = spec.window().endMicros() / 1e6;
+        double keptSeconds = traffic.payload().discardsBodies()
+                ? Math.min(seconds, BodySampling.DEFAULT_DELAY.toSeconds() + seconds / BODY_SAMPLE_INTERVAL)
+                : seconds * (hasPeer ? 1 + PEER_COPY_COUNT : 1);
+        double blockBytes = traffic.blockSizes().getMeanBytes() * (keptSeconds + Math.min(seconds, LOG_SECONDS));
+        return (long) (traffic.commitsPerSecond() * (blockBytes + METADATA_BYTES * seconds));
     }
 
     void injectFaults(SimulatorControl simulator) {
@@ -149,6 +174,7 @@ final class ClusterOptions {
                 .put("tls", isSecured)
                 .put("store_profile", profileName)
                 .put("log_zone_count", logZoneCount)
+                .put("custom_endpoint", hasCustomEndpoint)
                 .put("store_on_disk", isStoreOnDisk)
                 .put("store_latency_multiplier", latencyMultiplier)
                 .put("store_slow_periods", hasSlowPeriods)

@@ -2,6 +2,8 @@ package io.varve.bench.run;
 
 import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.OperationLog;
+import io.varve.bench.verify.BlockSource;
+import io.varve.bench.verify.SampledStore;
 import io.varve.bench.verify.Verification;
 import io.varve.client.VarveClient;
 import io.varve.localcluster.LocalCluster;
@@ -9,7 +11,6 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.security.Credentials;
 import io.varve.server.StoreReader;
 import io.varve.simulator.LatencyProfile;
-import io.varve.storage.ObjectStore;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -103,15 +104,17 @@ public final class Deployment implements AutoCloseable {
     }
 
     /** Reads a local cluster's store directly and without latency, and any other through its nodes. */
-    Verification verifyStore(LoadSpec spec, List<OperationLog> logs) {
+    Verification verifyStore(LoadSpec spec, List<OperationLog> logs, Scenario scenario) {
         if (cluster == null) {
-            return Verification.verifyDatabases(client, spec, logs);
+            // A node would repeat the read of a discarded body until the call's timeout.
+            return scenario.verifyDatabases(
+                    client, spec, logs, spec.traffic().payload().discardsBodies() ? BlockSource.NONE : BlockSource.ALL);
         }
         cluster.getSimulatorControl().setProfile(LatencyProfile.NONE);
-        try (ObjectStore store = cluster.openStore();
+        try (SampledStore store = new SampledStore(cluster.openStore());
                 StoreReader reader = StoreReader.open(store);
                 VarveClient storeClient = VarveClient.connect(reader)) {
-            return Verification.verifyDatabases(storeClient, spec, logs);
+            return scenario.verifyDatabases(storeClient, spec, logs, store);
         }
     }
 

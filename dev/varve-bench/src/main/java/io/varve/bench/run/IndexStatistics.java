@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** Describes the indexes that the roots in a store name. */
 public final class IndexStatistics {
+    /** The code in docs/storage-format.md. */
+    private static final int IDEMPOTENCY_KEYS_FAMILY = 9;
+
     private IndexStatistics() {}
 
     /** {@code max_run_count} is the most sorted runs in one family of one shard. It grows if merges fall behind. */
@@ -49,6 +52,16 @@ public final class IndexStatistics {
                                         .max()
                                         .orElse(0)
                                 / 1024.0);
+    }
+
+    /** Returns the size of the idempotency keys' footers, which hold their filters and are what a node caches of them. */
+    public static long measureKeyFilterBytes(ObjectStore store) {
+        return readManifests(store).stream()
+                .flatMap(manifest -> manifest.getRunsList().stream())
+                .filter(run -> run.getFamily() == IDEMPOTENCY_KEYS_FAMILY)
+                .flatMap(run -> run.getSectionsList().stream())
+                .mapToLong(section -> section.getLayout().getFooterSize())
+                .sum();
     }
 
     private static long findMaxRunCount(IndexManifest manifest) {

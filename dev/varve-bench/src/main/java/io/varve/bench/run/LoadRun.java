@@ -21,7 +21,6 @@ import io.varve.bench.verify.Verification;
 import io.varve.localcluster.JavaCommand;
 import io.varve.localcluster.LocalCluster;
 import io.varve.protocol.security.Credentials;
-import io.varve.simulator.KeyClass;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -33,7 +32,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +106,7 @@ public final class LoadRun {
                 peerReport.put("peer", peer.get().runLoad(deployment, directory));
             }
             progress.println("Verifying the store");
-            Verification verification = deployment.verifyStore(spec, measurement.logs());
+            Verification verification = deployment.verifyStore(spec, measurement.logs(), scenario);
             verification.getMessages().forEach(progress::println);
             return createReport(measurement, verification)
                     .putAll(memory)
@@ -184,8 +182,6 @@ public final class LoadRun {
         long commitCount = load.getAcknowledgedCount();
         double payloadBytes = load.getAcknowledgedNominalBytes() * verification.getStoredToNominalRatio();
         Latencies puts = reference.getCommitLatencies();
-        // The reference requests are the only ones outside Varve's store layout.
-        Predicate<KeyClass> isBilled = keyClass -> keyClass != KeyClass.OTHER;
         return load.toReport()
                 .putAll(scenario.createReport(measurement.logs()))
                 .putAll(verification.toReport())
@@ -194,7 +190,7 @@ public final class LoadRun {
                 .put("store_put_sample_count", puts.getCount())
                 .put("commit_to_put_p50_ratio", load.getCommitLatencies().getMillis(50) / puts.getMillis(50))
                 .put("commit_to_put_p99_ratio", load.getCommitLatencies().getMillis(99) / puts.getMillis(99))
-                .putAll(measurement.usage().getStoreUsage().toReport(isBilled, commitCount, payloadBytes))
+                .putAll(measurement.usage().getStoreUsage().toReport(commitCount, payloadBytes))
                 .putAll(measurement.usage().toReport(commitCount, spec.window()));
     }
 
@@ -205,9 +201,13 @@ public final class LoadRun {
                 .put("offered_commits_per_second", traffic.commitsPerSecond())
                 .put("database_count", traffic.databaseCount())
                 .put("mean_stored_block_bytes", Math.round(traffic.blockSizes().getMeanBytes()))
+                .put("content", traffic.payload().format().name().toLowerCase(Locale.ROOT))
+                .put("precompressed", traffic.payload().usesPrecompression())
+                .put("store_discards_bodies", traffic.payload().discardsBodies())
                 .put("warmup_seconds", spec.window().startMicros() / 1e6)
                 .put("duration_seconds", spec.window().getSeconds())
                 .put("worker_count", spec.workerCount())
+                .put("client_count", (long) spec.workerCount() * spec.clientsPerWorker())
                 .put("prefix", spec.namePrefix())
                 .put("seed", spec.seed())
                 .put("core_count", Runtime.getRuntime().availableProcessors())

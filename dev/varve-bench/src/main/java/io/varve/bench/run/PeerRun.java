@@ -1,6 +1,7 @@
 package io.varve.bench.run;
 
 import io.varve.bench.load.LoadSpec;
+import io.varve.bench.load.Payload;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.Traffic;
 import io.varve.bench.load.WorkerGroup;
@@ -25,7 +26,8 @@ final class PeerRun {
         Traffic traffic = varveSpec.traffic();
         this.peer = peer;
         this.spec = varveSpec.withOneWorker(
-                Traffic.ofAppends(traffic.commitsPerSecond(), traffic.databaseCount(), traffic.blockSizes()));
+                Traffic.ofAppends(traffic.commitsPerSecond(), traffic.databaseCount(), traffic.blockSizes())
+                        .withPayload(new Payload(traffic.payload().format(), false, false)));
         this.commandFactory = peer.buildDriver(settings);
     }
 
@@ -42,8 +44,7 @@ final class PeerRun {
                     .put("name", peer.toString())
                     .put("operation", peer.getOperation())
                     .putAll(load.toReport())
-                    .putAll(usage.toReport(
-                            keyClass -> true, load.getAcknowledgedCount(), (double) load.getAcknowledgedNominalBytes()))
+                    .putAll(usage.toReport(load.getAcknowledgedCount(), (double) load.getAcknowledgedNominalBytes()))
                     .putAll(results.driverReport());
         }
     }

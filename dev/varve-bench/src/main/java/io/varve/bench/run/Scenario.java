@@ -1,8 +1,12 @@
 package io.varve.bench.run;
 
+import io.varve.bench.load.LoadSpec;
 import io.varve.bench.load.OperationLog;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.report.Report;
+import io.varve.bench.verify.BlockSource;
+import io.varve.bench.verify.Verification;
+import io.varve.client.VarveClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,6 +44,12 @@ public interface Scenario {
 
     /** Runs after the workers have stopped, while the nodes still run. */
     default void runAfterLoad(Deployment deployment) {}
+
+    /** Checks the databases against {@code logs}, after the nodes have stopped. */
+    default Verification verifyDatabases(
+            VarveClient reader, LoadSpec spec, List<OperationLog> logs, BlockSource blocks) {
+        return Verification.verifyDatabases(reader, spec, logs, blocks);
+    }
 
     /** Returns the workload's own figures. */
     default Report createReport(List<OperationLog> logs) {

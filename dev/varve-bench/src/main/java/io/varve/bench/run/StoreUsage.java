@@ -52,13 +52,17 @@ final class StoreUsage {
         end = readCounters(simulators);
     }
 
-    Report toReport(Predicate<KeyClass> isBilled, long commitCount, double payloadBytes) {
-        Predicate<Counters.Row> billed = row -> isBilled.test(row.keyClass());
+    Report toReport(long commitCount, double payloadBytes) {
+        Predicate<Counters.Row> billed = row -> row.keyClass() != KeyClass.REFERENCE;
         Predicate<Counters.Row> writes = billed.and(row -> row.operation() == Operation.PUT);
         Predicate<Counters.Row> reads = billed.and(row -> row.operation() == Operation.GET);
+        Predicate<Counters.Row> listings = billed.and(row -> row.operation() == Operation.LIST);
         return new Report()
+                .put("store_requests_per_commit", sumIncrease(billed, Counters.Row::requestCount) / commitCount)
                 .put("store_writes_per_commit", sumIncrease(writes, Counters.Row::requestCount) / commitCount)
                 .put("store_reads_per_commit", sumIncrease(reads, Counters.Row::requestCount) / commitCount)
+                .put("store_listings_per_commit", sumIncrease(listings, Counters.Row::requestCount) / commitCount)
+                .put("store_read_bytes_per_payload_byte", sumIncrease(reads, Counters.Row::byteCount) / payloadBytes)
                 .put("store_bytes_per_payload_byte", sumIncrease(writes, Counters.Row::byteCount) / payloadBytes)
                 .put("usd_per_million_commits", (sumMicroUsd(end, billed) - sumMicroUsd(start, billed)) / commitCount)
                 .put("simulator_overhead_p50_ms", findMaxOverhead(Counters.Overhead::p50Millis))
@@ -119,7 +123,7 @@ final class StoreUsage {
                 .getOrDefault(INSUFFICIENT_STORAGE_STATUS, 0L);
         checkState(
                 refusalCount == 0,
-                "The run is invalid: the memory of the store simulator %s was full, and it refused %s writes; shorten the run, or use --store-on-disk",
+                "The run is invalid: the memory of the store simulator %s was full, and it refused %s writes; shorten the run, or use --store-discards-bodies or --store-on-disk",
                 simulator,
                 refusalCount);
     }

@@ -40,6 +40,7 @@ final class Usage {
         return new Report()
                 .put("takeover_count", end.epochSum - start.epochSum)
                 .put("commits_per_node_cpu_second", commitCount / nodeCpuSeconds)
+                .put("node_cpu_us_per_commit", 1e6 * nodeCpuSeconds / commitCount)
                 .put("node_cpu_cores", nodeCpuSeconds / window.getSeconds())
                 .put("worker_cpu_cores", (end.workerCpuSeconds - start.workerCpuSeconds) / window.getSeconds())
                 .put(

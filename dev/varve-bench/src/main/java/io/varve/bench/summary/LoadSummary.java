@@ -111,7 +111,7 @@ public final class LoadSummary {
         } else {
             reads.recordOperation(operation);
             switch (operation.getKind()) {
-                case BLOCK_READ -> blockReads.recordOperation(operation);
+                case BLOCK_READ, RECENT_BLOCK_READ, LIVE_BLOCK_READ -> blockReads.recordOperation(operation);
                 case UNCACHED_READ -> uncachedReads.recordOperation(operation);
                 default -> latestVersionReads.recordOperation(operation);
             }

@@ -10,11 +10,12 @@ import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
 import io.varve.client.VarveException;
 import io.varve.client.VersionInfo;
-import io.varve.protocol.BlockCodec;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /** Checks that the versions of one database and the commits sent to it explain each other. */
@@ -26,28 +27,40 @@ final class DatabaseVerifier {
     private final Traffic traffic;
     private final String name;
     private final List<LoggedOperation> commits;
+    private final BlockSource blocks;
     private final Map<Long, LoggedOperation> acknowledgedByVersion = new HashMap<>();
     private final Map<Long, LoggedOperation> uncertainByHash = new HashMap<>();
     private final Map<Long, LoggedOperation> appliedByVersion = new HashMap<>();
     private final Map<Long, LoggedOperation> liveByBlockId = new HashMap<>();
 
-    DatabaseVerifier(Verification verification, Traffic traffic, String name, List<LoggedOperation> commits) {
+    /** The versions without an acknowledgement whose block cannot be read. Each needs an uncertain commit of its own. */
+    private final NavigableSet<Long> unidentifiedVersions = new TreeSet<>();
+
+    DatabaseVerifier(
+            Verification verification,
+            Traffic traffic,
+            String name,
+            List<LoggedOperation> commits,
+            BlockSource blocks) {
+        this.blocks = blocks;
         this.verification = verification;
         this.traffic = traffic;
         this.name = name;
         this.commits = commits;
     }
 
-    void verifyDatabase(VarveClient reader) {
+    /** The versions up to {@code baseVersion} precede the load, and have no block. */
+    void verifyDatabase(VarveClient reader, long baseVersion) {
         indexCommits();
         try {
             Database database = reader.getDatabase(name);
             Snapshot head = database.getSnapshot();
             verifyHistory(
                     database,
+                    baseVersion,
                     head.getVersion(),
                     () -> reader.getUsage(name).policy().retention() != null);
-            if (head.getVersion() > 0) {
+            if (head.getVersion() > baseVersion) {
                 verifyLiveBlocks(head);
             }
             commits.stream()
@@ -69,11 +82,11 @@ final class DatabaseVerifier {
         }
     }
 
-    private void verifyHistory(Database database, long headVersion, BooleanSupplier hasRetention) {
-        long expectedVersion = 1;
-        for (VersionInfo manifest : database.listHistoryFrom(1)) {
+    private void verifyHistory(Database database, long baseVersion, long headVersion, BooleanSupplier hasRetention) {
+        long expectedVersion = baseVersion + 1;
+        for (VersionInfo manifest : database.listHistoryFrom(baseVersion + 1)) {
             long version = manifest.version();
-            if (expectedVersion == 1 && version > 1 && hasRetention.getAsBoolean()) {
+            if (expectedVersion == baseVersion + 1 && version > expectedVersion && hasRetention.getAsBoolean()) {
                 for (; expectedVersion < version; expectedVersion++) {
                     applyExpiredVersion(expectedVersion);
                 }
@@ -88,14 +101,21 @@ final class DatabaseVerifier {
         if (expectedVersion <= headVersion) {
             addViolation("the history lacks version " + expectedVersion);
         }
+        if (headVersion < baseVersion) {
+            addViolation("version " + baseVersion + ", which preceded the load, is lost");
+        }
+        unidentifiedVersions.stream()
+                .skip(uncertainByHash.size())
+                .forEach(version -> addViolation("no acknowledged or uncertain commit explains version " + version));
         acknowledgedByVersion.keySet().forEach(version -> addViolation("acknowledged version " + version + " is lost"));
     }
 
     /** Only the live blocks can still confirm the commit of an expired version. */
     private void applyExpiredVersion(long version) {
+        verification.expiredVersionCount.increment();
         LoggedOperation commit = acknowledgedByVersion.remove(version);
         if (commit == null) {
-            addViolation("no acknowledged commit explains the expired version " + version);
+            unidentifiedVersions.add(version);
         } else {
             applyCommit(version, commit.getBlockId(), commit);
         }
@@ -111,12 +131,17 @@ final class DatabaseVerifier {
         VersionInfo.Change change = manifest.changes().get(0);
         long blockId = change.firstBlockId();
         if (commit == null || isSampled) {
-            byte[] content = traffic.decodeBlock(database.getSnapshot(version).readBlock(LoadSpec.TABLE, blockId));
-            verification.sampledBlockCount.increment();
-            if (commit == null) {
+            Long hash = blocks.readBlock(database.getSnapshot(version), blockId)
+                    .map(traffic::hashBlock)
+                    .orElse(null);
+            (hash == null ? verification.discardedBlockCount : verification.sampledBlockCount).increment();
+            if (commit == null && hash == null) {
+                unidentifiedVersions.add(version);
+                return;
+            } else if (commit == null) {
                 // Removal lets an uncertain commit explain only one version, so a duplicate is a violation.
-                commit = uncertainByHash.remove(LoggedOperation.truncateHash(BlockCodec.hashContent(content)));
-            } else if (!commit.hasContent(content)) {
+                commit = uncertainByHash.remove(hash);
+            } else if (hash != null && hash != commit.getContentHash()) {
                 addViolation("block " + blockId + " has other bytes than were sent");
             }
         }
@@ -144,7 +169,9 @@ final class DatabaseVerifier {
     private void verifyLiveBlocks(Snapshot head) {
         for (BlockInfo block : head.listBlocks(LoadSpec.TABLE)) {
             LoggedOperation commit = liveByBlockId.remove(block.getId());
-            if (commit == null) {
+            if (commit == null && unidentifiedVersions.contains(block.getAddedVersion())) {
+                identifyVersion(block);
+            } else if (commit == null) {
                 addViolation("block " + block.getId() + " is live but was never added, or was removed");
             } else if (!hasExpectedHash(block, commit)) {
                 addViolation("block " + block.getId() + " has another content hash than was sent");
@@ -153,19 +180,42 @@ final class DatabaseVerifier {
                 verification.nominalBytes.add(commit.getNominalBytes());
             }
         }
+        if (!unidentifiedVersions.isEmpty()) {
+            uncertainByHash.values().forEach(commit -> liveByBlockId.remove(commit.getRemovedBlockId()));
+        }
         liveByBlockId.keySet().forEach(blockId -> addViolation("block " + blockId + " is missing"));
+    }
+
+    private void identifyVersion(BlockInfo block) {
+        if (traffic.stress().appendsRows()) {
+            return;
+        }
+        LoggedOperation commit = uncertainByHash.remove(parseContentHash(block));
+        if (commit == null) {
+            addViolation("no acknowledged or uncertain commit explains version " + block.getAddedVersion());
+        } else {
+            unidentifiedVersions.remove(block.getAddedVersion());
+            appliedByVersion.put(block.getAddedVersion(), commit);
+            liveByBlockId.remove(commit.getRemovedBlockId());
+        }
+    }
+
+    private static long parseContentHash(BlockInfo block) {
+        return HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 2 * Long.BYTES);
     }
 
     /** Workers do not know the hash of a typed block, so only the samples check its content. */
     private boolean hasExpectedHash(BlockInfo block, LoggedOperation commit) {
-        return traffic.stress().appendsRows()
-                || HexFormat.fromHexDigitsToLong(block.getContentHash(), 0, 2 * Long.BYTES) == commit.getContentHash();
+        return traffic.stress().appendsRows() || parseContentHash(block) == commit.getContentHash();
     }
 
     /** A conflict is justified if another commit that was sent before the refusal made the next version. */
     private void verifyConflict(LoggedOperation refused) {
         LoggedOperation winner = appliedByVersion.get(refused.getExpectedVersion() + 1);
-        if (winner == null || winner.getScheduledMicros() > refused.getCompletionMicros()) {
+        boolean isJustified = winner == null
+                ? unidentifiedVersions.contains(refused.getExpectedVersion() + 1)
+                : winner.getScheduledMicros() <= refused.getCompletionMicros();
+        if (!isJustified) {
             addViolation("the conflict on expected version " + refused.getExpectedVersion() + " is unjustified");
         }
     }

@@ -26,13 +26,50 @@ public final class Verification {
     private final Queue<String> messages = new ConcurrentLinkedQueue<>();
     private final AtomicLong violationCount = new AtomicLong();
     final LongAdder versionCount = new LongAdder();
+    final LongAdder expiredVersionCount = new LongAdder();
     final LongAdder sampledBlockCount = new LongAdder();
+    final LongAdder discardedBlockCount = new LongAdder();
+    final LongAdder unverifiedTableCount = new LongAdder();
     final LongAdder storedBytes = new LongAdder();
     final LongAdder nominalBytes = new LongAdder();
+
+    private interface DatabaseCheck {
+        void verifyDatabase(Verification verification, int databaseIndex, List<LoggedOperation> commits);
+    }
 
     private Verification() {}
 
     public static Verification verifyDatabases(VarveClient reader, LoadSpec spec, List<OperationLog> logs) {
+        return verifyDatabases(reader, spec, logs, BlockSource.ALL);
+    }
+
+    public static Verification verifyDatabases(
+            VarveClient reader, LoadSpec spec, List<OperationLog> logs, BlockSource blocks) {
+        long[] baseVersions = spec.traffic().computeBaseVersions();
+        return runChecks(
+                spec,
+                logs,
+                (verification, index, commits) -> new DatabaseVerifier(
+                                verification, spec.traffic(), spec.getDatabaseName(index), commits, blocks)
+                        .verifyDatabase(reader, baseVersions[index]));
+    }
+
+    /**
+     * Verifies typed tables that were compacted and truncated beside the load.
+     *
+     * @param truncations by database, the version of its last truncation, or 0
+     */
+    public static Verification verifyCompactedTables(
+            VarveClient reader, LoadSpec spec, List<OperationLog> logs, long[] truncations) {
+        return runChecks(
+                spec,
+                logs,
+                (verification, index, commits) -> new CompactedTableVerifier(
+                                verification, spec.traffic(), spec.getDatabaseName(index), commits)
+                        .verifyTable(reader, truncations[index]));
+    }
+
+    private static Verification runChecks(LoadSpec spec, List<OperationLog> logs, DatabaseCheck check) {
         Verification verification = new Verification();
         List<List<LoggedOperation>> commits = Stream.<List<LoggedOperation>>generate(ArrayList::new)
                 .limit(spec.traffic().databaseCount())
@@ -52,13 +89,7 @@ public final class Verification {
         try {
             IntStream.range(0, commits.size())
                     .mapToObj(index -> CompletableFuture.runAsync(
-                            () -> new DatabaseVerifier(
-                                            verification,
-                                            spec.traffic(),
-                                            spec.getDatabaseName(index),
-                                            commits.get(index))
-                                    .verifyDatabase(reader),
-                            executor))
+                            () -> check.verifyDatabase(verification, index, commits.get(index)), executor))
                     .toList()
                     .forEach(CompletableFuture::join);
         } finally {
@@ -81,7 +112,10 @@ public final class Verification {
         return new Report()
                 .put("violation_count", violationCount.get())
                 .put("verified_version_count", versionCount.sum())
+                .put("expired_version_count", expiredVersionCount.sum())
                 .put("sampled_block_count", sampledBlockCount.sum())
+                .put("discarded_block_count", discardedBlockCount.sum())
+                .put("unverified_table_count", unverifiedTableCount.sum())
                 .put("stored_to_nominal_size_ratio", getStoredToNominalRatio());
     }
 

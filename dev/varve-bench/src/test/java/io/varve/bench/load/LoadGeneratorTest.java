@@ -46,7 +46,12 @@ class LoadGeneratorTest {
         log.appendOperation().setSchedule(Kind.LATEST_VERSION_READ, 80_000, 0);
         long maxInFlightBytes = 2 * BLOCK_BYTES + 3 * LoadGenerator.REQUEST_OVERHEAD_BYTES;
 
-        new LoadGenerator(log, 1, new BlockedDriver(), maxInFlightBytes, new SplittableRandom(1))
+        new LoadGenerator(
+                        log,
+                        Traffic.ofAppends(1, 1, BlockSizes.ofFixed(BLOCK_BYTES)),
+                        new BlockedDriver(),
+                        maxInFlightBytes,
+                        new SplittableRandom(1))
                 .runSchedule(new RunClock(Instant.now()), 1, 1000);
 
         assertThat(log)

@@ -14,12 +14,15 @@ import io.varve.bench.report.Report;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
+import io.varve.client.Policy;
 import io.varve.server.EmbeddedVarve;
 import io.varve.server.NodeOptions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +82,70 @@ class VerificationTest {
 
         assertThat(report.hasViolations()).isFalse();
         assertThat(report.getNumber("verified_version_count")).isEqualTo(3);
+    }
+
+    @Test
+    void expiredVersionNeedsAnAcknowledgedOrUncertainCommit() {
+        commitAndLog("first");
+        buildCommit("unlogged").commit();
+        commitAndLog("third");
+        varve.getClient().getPolicies().setPolicy(database.getName(), Policy.EMPTY.withRetention(Duration.ofDays(1)));
+        database.expireVersions(3);
+        assertViolation("explains version 2");
+
+        logCommit("another", Result.UNCERTAIN);
+        assertViolation("explains version 2");
+
+        logCommit("unlogged", Result.UNCERTAIN);
+        Report report = verifyLog().toReport();
+        assertThat(report.hasViolations()).isFalse();
+        assertThat(report.getNumber("expired_version_count")).isEqualTo(2);
+        assertThat(report.getNumber("verified_version_count")).isEqualTo(1);
+    }
+
+    @Test
+    void discardedBodiesAreNotCountedAsSamplesAndHideNoDuplicate() {
+        commitAndLog("first");
+        logCommit("twice", Result.UNCERTAIN);
+        buildCommit("twice").commit();
+        Report report = Verification.verifyDatabases(varve.getClient(), spec, List.of(log), BlockSource.NONE)
+                .toReport();
+        assertThat(report.hasViolations()).isFalse();
+        assertThat(report.getNumber("sampled_block_count")).isZero();
+        assertThat(report.getNumber("discarded_block_count")).isEqualTo(1);
+
+        logCommit("absent", Result.UNCERTAIN);
+        buildCommit("twice").commit();
+        assertThat(Verification.verifyDatabases(varve.getClient(), spec, List.of(log), BlockSource.NONE)
+                        .getMessages())
+                .singleElement()
+                .asString()
+                .contains("explains version 3");
+    }
+
+    @Test
+    void summedHashesDetectDuplicatedAndMissingCommitsAfterATruncation() {
+        commitAndLog("truncated");
+        long[] truncations = {
+            database.newCommit().truncateTable(LoadSpec.TABLE).commit().version()
+        };
+        LoggedOperation kept = commitAndLog("kept");
+        logCommit("uncertain and absent", Result.UNCERTAIN);
+        logCommit("uncertain and applied", Result.UNCERTAIN);
+        buildCommit("uncertain and applied").commit();
+        Supplier<List<String>> messages =
+                () -> Verification.verifyCompactedTables(varve.getClient(), spec, List.of(log), truncations)
+                        .getMessages();
+        assertThat(messages.get()).isEmpty();
+
+        long duplicateId = buildCommit("kept").commit().firstBlockId();
+        assertThat(messages.get()).singleElement().asString().contains("the rows are not those");
+
+        database.newCommit().removeBlock(LoadSpec.TABLE, kept.getBlockId()).commit();
+        assertThat(messages.get()).isEmpty();
+
+        database.newCommit().removeBlock(LoadSpec.TABLE, duplicateId).commit();
+        assertThat(messages.get()).singleElement().asString().contains("the rows are not those");
     }
 
     @Test
