@@ -1,6 +1,7 @@
 """The Python client of Varve. Start with `connect`."""
 
 from varve import aio
+from varve._call import CommitFuture
 from varve._job import Outcome, OutcomeState, generate_request_id
 from varve._version import __version__
 from varve.blocking import Client, CommitBuilder, Database, Snapshot, Table, connect
@@ -26,6 +27,7 @@ __all__ = [
     "BlockInfo",
     "Client",
     "CommitBuilder",
+    "CommitFuture",
     "CommitResult",
     "Database",
     "IdentityReusedError",

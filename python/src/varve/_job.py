@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+import math
 import os
 import random
 import threading
@@ -128,14 +129,23 @@ class Job:
     """One run of one mutation. All its attempts share a request id and a log position, so at most one applies."""
 
     def __init__(
-        self, router: Router, keys: KeyRegistry, database: str, idempotency_key: str | None, request_id: str | None
+        self,
+        router: Router,
+        keys: KeyRegistry,
+        database: str,
+        idempotency_key: str | None,
+        request_id: str | None,
+        timeout: float | None,
     ) -> None:
         if "" in (idempotency_key, request_id):
             raise ValueError("idempotency_key or request_id is empty; pass None for a call without one")
+        if timeout is not None and not 0 < timeout < math.inf:
+            raise ValueError(f"timeout is {timeout}; expected a positive number of seconds")
+        self.timeout = timeout
         self.router = router
         self.database = database
-        self._key = idempotency_key
-        self._request_id = request_id or generate_request_id()
+        self.idempotency_key = idempotency_key
+        self.request_id = request_id or generate_request_id()
         self._is_id_saved = request_id is not None
         self._key_state = None if idempotency_key is None else keys.register_call(database, idempotency_key)
         self.is_repeatable = idempotency_key is not None or self._is_id_saved
@@ -148,6 +158,9 @@ class Job:
         self._has_attempt = False
         self._has_uncertain_attempt = False
         self._has_unrecorded_attempt = False
+
+    def get_remaining_seconds(self) -> float | None:
+        return None if self.timeout is None else max(0, self._start_time + self.timeout - time.monotonic())
 
     async def run_mutation(self, request: Request) -> CommitResult:
         await self.begin_run()
@@ -215,16 +228,16 @@ class Job:
         """Raises the job's outcome unless no run has committed. `error` ended this run before its first attempt."""
         failure = Failure(code=failures.INVALID_ARGUMENT, message=str(error))
         # A resolve would make a saved id without a key unusable for the corrected call.
-        outcome = await self._resolve_failure(failure, is_lookup=self._key is None)
+        outcome = await self._resolve_failure(failure, is_lookup=self.idempotency_key is None)
         if not isinstance(outcome, RejectedError):
             raise outcome from error
 
     async def send_attempt(self, request: Request) -> Response:
         request.database = self.database
-        request.request_id = self._request_id
+        request.request_id = self.request_id
         request.log_position = self._log_position
-        if self._key is not None:
-            request.idempotency_key = self._key
+        if self.idempotency_key is not None:
+            request.idempotency_key = self.idempotency_key
         if self._run_start is not None:
             request.run_start.CopyFrom(self._run_start)
         self._has_attempt = True
@@ -254,7 +267,7 @@ class Job:
             if response.HasField("failure"):
                 raise self._create_uncertain_error(response.failure)
         if has_same_content and not await self.run_step(has_same_content(response.receipt)):
-            code = failures.REQUEST_ID_REUSED if self._key is None else failures.ALREADY_COMMITTED
+            code = failures.REQUEST_ID_REUSED if self.idempotency_key is None else failures.ALREADY_COMMITTED
             message = f"The key or request id committed version {response.receipt.version} with other rows or types"
             raise _create_reuse_error(
                 Failure(
@@ -272,18 +285,20 @@ class Job:
         raise error if is_reused else self._create_uncertain_error(response.failure)
 
     def classify_interruption(self, error: BaseException) -> BaseException:
-        """Returns the outcome of a run that `error` ended, which may be a cancellation or an unexpected exception."""
-        is_cancelled = isinstance(error, asyncio.CancelledError)
-        if isinstance(error, VarveError) or not (is_cancelled or self._has_attempt):
+        """Returns the outcome of a run that `error` ended: a cancellation, its timeout or an unexpected exception."""
+        cause = None
+        if isinstance(error, asyncio.CancelledError):
+            failure = Failure(code=failures.ABORTED, message="The call was cancelled")
+        elif isinstance(error, TimeoutError) and self.timeout is not None:
+            failure = Failure(code=failures.TIMEOUT, message=f"The call exceeded its timeout of {self.timeout} s")
+        elif self._has_attempt and not isinstance(error, VarveError):
+            failure, cause = Failure(code=failures.ABORTED, message=repr(error)), error
+        else:
             return error
-        failure = Failure(code=failures.ABORTED, message="The call was cancelled" if is_cancelled else repr(error))
         is_uncertain = self._has_attempt or self.is_repeatable
-        outcome = self._create_uncertain_error(failure) if is_uncertain else RejectedError(failure)
-        outcome.__cause__ = None if is_cancelled else error
+        outcome = self._create_uncertain_error(failure) if is_uncertain else create_rejection(failure)
+        outcome.__cause__ = cause
         return outcome
-
-    def create_timeout_error(self) -> UncertainOutcomeError:
-        return self._create_uncertain_error(Failure(code=failures.ABORTED, message="A timeout cancelled the call"))
 
     def _may_have_other_attempts(self) -> bool:
         return self.is_repeatable or self._has_uncertain_attempt or self._has_unrecorded_attempt
@@ -296,8 +311,8 @@ class Job:
             case failures.REFUSED:
                 # The refusal of a saved id may be older than this run, and so may its fence.
                 is_key_fenced = failure.log_position != 0 and not (self._is_id_saved and response.replayed)
-                is_final = self._key is None or is_key_fenced
-            case failures.INVALID if self._key is None and self._has_uncertain_attempt:
+                is_final = self.idempotency_key is None or is_key_fenced
+            case failures.INVALID if self.idempotency_key is None and self._has_uncertain_attempt:
                 # A node of another release may have accepted the earlier attempt.
                 return self._create_uncertain_error(failure)
             case failures.INVALID:
@@ -319,8 +334,8 @@ class Job:
         resolution = await self._send_request(
             Request(
                 database=self.database,
-                request_id=self._request_id if self._key is None else generate_request_id(),
-                idempotency_key=self._key,
+                request_id=self.request_id if self.idempotency_key is None else generate_request_id(),
+                idempotency_key=self.idempotency_key,
                 log_position=self._log_position,
                 get_outcome=GetOutcome() if is_lookup else None,
                 resolve=None if is_lookup else Resolve(),
@@ -348,4 +363,4 @@ class Job:
         return response
 
     def _create_uncertain_error(self, failure: Failure) -> UncertainOutcomeError:
-        return UncertainOutcomeError(failure, self.database, self._request_id, self._key)
+        return UncertainOutcomeError(failure, self.database, self.request_id, self.idempotency_key)

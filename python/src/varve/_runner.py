@@ -3,10 +3,11 @@
 import abc
 import asyncio
 from collections.abc import Awaitable, Callable
+from concurrent import futures
 from concurrent.futures import Future
 from typing import TypeVar
 
-from varve._call import MutationCall
+from varve._call import CommitFuture
 from varve._job import Job
 from varve._session import Session
 from varve.results import CommitResult
@@ -26,19 +27,31 @@ class Runner(abc.ABC):
         """An interruption cancels `future`."""
 
     @abc.abstractmethod
+    async def wait_for_capacity(self, capacity: Future[None], timeout: float | None) -> None:
+        """Returns once `capacity` is done, or after `timeout` seconds."""
+
+    @abc.abstractmethod
     async def run_function(self, function: Callable[[], _T]) -> _T:
         """Runs a `function` that would stall an event loop."""
 
     @abc.abstractmethod
     async def run_mutation(self, job: Job, mutation: Mutation, byte_count: int = 0) -> CommitResult:
-        """An interruption stops all further sends, and reports the outcome of `job`."""
+        """An interruption stops all further sends."""
 
-    def create_job(self, database: str, idempotency_key: str | None, request_id: str | None) -> Job:
-        return Job(self.session.router, self.session.keys, database, idempotency_key, request_id)
+    def create_job(
+        self,
+        database: str,
+        idempotency_key: str | None,
+        request_id: str | None,
+        timeout: float | None,
+        advances_offset: bool = False,
+    ) -> Job:
+        return Job(self.session.router, self.session.keys, database, idempotency_key, request_id, timeout)
 
-    async def start_mutation(self, job: Job, mutation: Mutation, byte_count: int) -> MutationCall[CommitResult]:
-        while (capacity := self.session.get_pending_capacity()) is not None:
-            await self.wait_for_future(capacity)
+    async def start_mutation(self, job: Job, mutation: Mutation, byte_count: int) -> CommitFuture:
+        # A job that has timed out starts too, and reports that without a send.
+        while (capacity := self.session.get_pending_capacity()) is not None and job.get_remaining_seconds() != 0:
+            await self.wait_for_capacity(capacity, job.get_remaining_seconds())
         return self.session.start_mutation(job, mutation, byte_count)
 
     async def run_call(self, function: Callable[[], Awaitable[_T]]) -> _T:
@@ -50,13 +63,16 @@ class Runner(abc.ABC):
 
 
 class BlockingRunner(Runner):
-    """Its coroutines block the thread and never suspend."""
+    """Its coroutines block the thread and never suspend. An interruption carries the outcome in its notes."""
 
     async def wait_for_future(self, future: Future[_T]) -> _T:
         try:
             return future.result()
         finally:
             future.cancel()
+
+    async def wait_for_capacity(self, capacity: Future[None], timeout: float | None) -> None:
+        futures.wait([capacity], timeout)
 
     async def run_function(self, function: Callable[[], _T]) -> _T:
         return function()
@@ -74,19 +90,40 @@ class BlockingRunner(Runner):
 
 
 class AsyncioRunner(Runner):
+    """A cancellation propagates as usual, and says nothing about the outcome.
+
+    asyncio discards results: a timeout can expire at the `await` after a successful commit, or in a `gather` that holds
+    its result. No library can report that commit. So each mutation needs an identity that its caller already has, and
+    with which it can be repeated or resolved.
+    """
+
+    def create_job(
+        self,
+        database: str,
+        idempotency_key: str | None,
+        request_id: str | None,
+        timeout: float | None,
+        advances_offset: bool = False,
+    ) -> Job:
+        if idempotency_key is None and request_id is None and not advances_offset:
+            raise TypeError(
+                "A mutation of varve.aio needs an identity, because a cancellation can hide its result. Pass "
+                "request_id=varve.generate_request_id(); a commit can instead have an idempotency_key or advance an "
+                "offset"
+            )
+        return super().create_job(database, idempotency_key, request_id, timeout)
+
     async def wait_for_future(self, future: Future[_T]) -> _T:
         return await asyncio.wrap_future(future)
+
+    async def wait_for_capacity(self, capacity: Future[None], timeout: float | None) -> None:
+        await asyncio.wait([asyncio.wrap_future(capacity)], timeout=timeout)
 
     async def run_function(self, function: Callable[[], _T]) -> _T:
         return await asyncio.to_thread(function)
 
     async def run_mutation(self, job: Job, mutation: Mutation, byte_count: int = 0) -> CommitResult:
-        task = asyncio.current_task()
-        assert task is not None
-        if task.cancelling():
-            # Receives a cancellation that an earlier mutation deferred.
-            await asyncio.sleep(0)
-        return await (await self.start_mutation(job, mutation, byte_count))
+        return await self.wait_for_future(await self.start_mutation(job, mutation, byte_count))
 
 
 def complete_coroutine(coroutine: Awaitable[_T]) -> _T:

@@ -11,9 +11,10 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from varve._call import Call, MutationCall
+from varve._call import Call, CommitFuture
 from varve._job import Job, KeyRegistry
 from varve._router import Router
+from varve.results import CommitResult
 
 _T = TypeVar("_T")
 
@@ -82,8 +83,10 @@ class Session:
         self._queue_call(call, 0)
         return call
 
-    def start_mutation(self, job: Job, function: Callable[[], Awaitable[_T]], byte_count: int) -> MutationCall[_T]:
-        call = MutationCall(self._loop, function, job)
+    def start_mutation(
+        self, job: Job, function: Callable[[], Awaitable[CommitResult]], byte_count: int
+    ) -> CommitFuture:
+        call = CommitFuture(self._loop, function, job)
         self._queue_call(call, byte_count)
         return call
 

@@ -2,13 +2,13 @@
 
 import functools
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from concurrent.futures import Future
 from datetime import datetime
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 import pyarrow as pa
 
 from varve import aio
+from varve._call import CommitFuture
 from varve._connection import FilePath
 from varve._iterators import ResultIterator
 from varve._runner import BlockingRunner, complete_coroutine
@@ -72,12 +72,12 @@ class Table(_Wrapper[aio.Table]):
 class CommitBuilder(CommitChanges):
     """Collects changes to any number of tables, and commits them as one version, once. It is not thread-safe."""
 
-    def commit(self) -> CommitResult:
+    def commit(self, *, timeout: float | None = None) -> CommitResult:
         """Returns once the version is durable."""
-        return complete_coroutine(self._runner.run_mutation(*self._create_mutation()))
+        return complete_coroutine(self._runner.run_mutation(*self._create_mutation(timeout)))
 
-    def commit_async(self) -> Future[CommitResult]:
-        return complete_coroutine(self._runner.start_mutation(*self._create_mutation()))
+    def commit_async(self, *, timeout: float | None = None) -> CommitFuture:
+        return complete_coroutine(self._runner.start_mutation(*self._create_mutation(timeout)))
 
 
 class Database(_Wrapper[aio.Database]):

@@ -1,6 +1,5 @@
 """The entry point."""
 
-import asyncio
 import math
 import os
 import re
@@ -12,9 +11,7 @@ from varve._connection import Credentials, FilePath
 from varve._router import Router
 from varve._runner import AsyncioRunner, Runner
 from varve._session import Session
-from varve._timeouts import repeat_cancellation
 from varve.aio.database import Database
-from varve.errors import UncertainOutcomeError
 from varve.results import CommitResult
 from varve.v1.commit_pb2 import CreateDatabase, DropDatabase
 from varve.v1.service_pb2 import Request
@@ -33,32 +30,31 @@ class Client:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, exception_type: object, exception: object, traceback: object) -> None:
-        try:
-            await self.close()
-        except asyncio.CancelledError:
-            task = asyncio.current_task()
-            if task is None or not isinstance(exception, UncertainOutcomeError):
-                raise
-            # The cancellation would replace the outcome of the mutation that it interrupted.
-            repeat_cancellation(task, max(0, task.cancelling() - 1))
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
 
     def get_database(self, name: str) -> Database:
         """Returns a handle, and sends no request."""
         return Database(self._runner, self._cache, name)
 
-    async def create_database(self, name: str, *, request_id: str | None = None) -> CommitResult:
-        return await self._run_mutation(name, request_id, Request(create_database=CreateDatabase()))
+    async def create_database(
+        self, name: str, *, request_id: str | None = None, timeout: float | None = None
+    ) -> CommitResult:
+        return await self._run_mutation(name, request_id, timeout, Request(create_database=CreateDatabase()))
 
-    async def drop_database(self, name: str, *, request_id: str | None = None) -> CommitResult:
-        return await self._run_mutation(name, request_id, Request(drop_database=DropDatabase()))
+    async def drop_database(
+        self, name: str, *, request_id: str | None = None, timeout: float | None = None
+    ) -> CommitResult:
+        return await self._run_mutation(name, request_id, timeout, Request(drop_database=DropDatabase()))
 
     async def close(self) -> None:
         """Waits for the pending calls, and closes the connections."""
         await self._runner.wait_for_future(self._runner.session.start_close())
 
-    async def _run_mutation(self, database: str, request_id: str | None, request: Request) -> CommitResult:
-        job = self._runner.create_job(database, None, request_id)
+    async def _run_mutation(
+        self, database: str, request_id: str | None, timeout: float | None, request: Request
+    ) -> CommitResult:
+        job = self._runner.create_job(database, None, request_id, timeout)
         return await self._runner.run_mutation(job, lambda: job.run_mutation(request))
 
 

@@ -68,12 +68,14 @@ class CommitChanges:
         self._get_change(table).expected_metadata = metadata
         return self
 
-    def _create_mutation(self) -> tuple[Job, Mutation, int]:
+    def _create_mutation(self, timeout: float | None) -> tuple[Job, Mutation, int]:
         if self._is_started:
             raise RuntimeError("This builder has already committed; call new_commit for another commit")
+        # A reset can lead back to its expected value, so it does not stop a repetition.
+        advances_offset = any(not change.reset for change in self._commit.offsets)
+        job = self._runner.create_job(*self._identity, timeout, advances_offset)
         self._is_started = True
         request = Request(commit=self._commit)
-        job = self._runner.create_job(*self._identity)
         return job, lambda: job.run_mutation(request), request.ByteSize()
 
     def _get_change(self, table: str) -> TableChange:
@@ -85,6 +87,6 @@ class CommitChanges:
 class CommitBuilder(CommitChanges):
     """Collects changes to any number of tables, and commits them as one version, once."""
 
-    async def commit(self) -> CommitResult:
-        """Returns once the version is durable."""
-        return await self._runner.run_mutation(*self._create_mutation())
+    async def commit(self, *, timeout: float | None = None) -> CommitResult:
+        """Returns once the version is durable. The commit must have a key or a request id, or advance an offset."""
+        return await self._runner.run_mutation(*self._create_mutation(timeout))

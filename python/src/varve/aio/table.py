@@ -2,10 +2,10 @@
 
 import functools
 from collections.abc import Mapping
-from concurrent.futures import Future
 
 from varve._append import Append, AppendStart, MetadataCache, RefusedAppend
 from varve._arrow import is_small_frame
+from varve._call import CommitFuture
 from varve._frames import Frame
 from varve._job import Job
 from varve._runner import Runner
@@ -30,6 +30,7 @@ class Table:
         request_id: str | None = None,
         offsets: Mapping[str, tuple[int, int]] | None = None,
         message: str = "",
+        timeout: float | None = None,
     ) -> CommitResult:
         """Appends the rows of `frame` as one version, and creates the table if it is absent.
 
@@ -39,8 +40,12 @@ class Table:
             request_id: an id from `generate_request_id` that the caller saved, with the same effect.
             offsets: the expected value and the new value of each offset that the commit advances.
             message: the text that the history shows.
+            timeout: the seconds after which the call stops sending, and raises `UncertainOutcomeError` if the rows may
+                have been committed.
+
+        With `varve.aio`, one of `idempotency_key`, `request_id` and `offsets` is required.
         """
-        job = self._runner.create_job(self._database, idempotency_key, request_id)
+        job = self._runner.create_job(self._database, idempotency_key, request_id, timeout, bool(offsets))
         start = AppendStart(self._cache, self._database, self.name)
         create_append = functools.partial(self._create_append, job, start, frame, offsets, message)
         if is_small_frame(frame):
@@ -57,9 +62,10 @@ class Table:
         request_id: str | None = None,
         offsets: Mapping[str, tuple[int, int]] | None = None,
         message: str = "",
-    ) -> Future[CommitResult]:
+        timeout: float | None = None,
+    ) -> CommitFuture:
         """Like `append`, but returns once it has copied `frame`. Concurrent appends commit in any order."""
-        job = self._runner.create_job(self._database, idempotency_key, request_id)
+        job = self._runner.create_job(self._database, idempotency_key, request_id, timeout, bool(offsets))
         append = self._create_append(job, AppendStart(self._cache, self._database, self.name), frame, offsets, message)
         return await self._runner.start_mutation(job, append.commit_rows, append.byte_count)
 
