@@ -92,10 +92,9 @@ public final class DatabaseExport {
         while (cursor.next()) {
             byte[] key = cursor.getKey();
             scannedBytes += key.length + cursor.getValue().size();
-            ByteString value = exportValue(view, family, key, cursor.getValue());
+            ByteString value = exportValue(view, name, family, key, cursor.getValue());
             boolean isPageComplete = false;
-            if (value != null
-                    && !isOfPredecessor(view, name, family, getWrittenVersion(family, key, value), firstVersion)) {
+            if (value != null && !isOfPredecessor(family, key, value, firstVersion)) {
                 BackupPage.Entry entry = BackupPage.Entry.newBuilder()
                         .setFamilyIndex(previous.familyIndex)
                         .setKeySuffix(ByteString.copyFrom(key).substring(databaseKey.length))
@@ -115,12 +114,9 @@ public final class DatabaseExport {
         return new Step(page.build(), pageWeight, true, previous.familyIndex + 1, ByteString.EMPTY);
     }
 
-    /** Returns whether an entry of {@code version} belongs to a dropped database of the same name, and is omitted. */
-    private static boolean isOfPredecessor(
-            IndexView view, String name, Family family, long version, long firstVersion) {
-        return family == Family.IDEMPOTENCY_KEYS
-                ? DatabaseLineage.findLossPosition(view, name, version).isPresent()
-                : version < firstVersion;
+    /** Returns whether an entry belongs to a dropped database of the same name, and is omitted. */
+    private static boolean isOfPredecessor(Family family, byte[] key, ByteString value, long firstVersion) {
+        return family != Family.IDEMPOTENCY_KEYS && getWrittenVersion(family, key, value) < firstVersion;
     }
 
     /** Keys outlive a drop, so those of a dropped database must still not apply again. Only their hashes and versions are kept. */
@@ -190,7 +186,8 @@ public final class DatabaseExport {
     }
 
     /** Removes the log positions and object names, which mean nothing in another shard. Returns null to omit the entry. */
-    private static @Nullable ByteString exportValue(IndexView view, Family family, byte[] key, ByteString value) {
+    private static @Nullable ByteString exportValue(
+            IndexView view, String name, Family family, byte[] key, ByteString value) {
         return switch (family) {
             case DATABASES -> {
                 DatabaseEntry.Builder database = Databases.DATABASES.parseValue(value).toBuilder()
@@ -206,11 +203,10 @@ public final class DatabaseExport {
                 }
                 yield database.build().toByteString();
             }
-            case IDEMPOTENCY_KEYS ->
-                ObjectFormat.parseMessage(family.name(), value, KeyEntry.parser())
-                                .hasReceipt()
-                        ? value
-                        : null;
+            case IDEMPOTENCY_KEYS -> {
+                KeyEntry entry = KeyEntries.resolveValue(view, name, value);
+                yield entry.hasReceipt() ? entry.toByteString() : null;
+            }
             case BLOCKS, REMOVED_BLOCKS ->
                 PreparedCommits.isUncommitted(view, key)
                         ? null
@@ -235,10 +231,6 @@ public final class DatabaseExport {
     private static long getWrittenVersion(Family family, byte[] key, ByteString value) {
         return switch (family) {
             case DATABASES -> Databases.DATABASES.parseValue(value).getVersion();
-            case IDEMPOTENCY_KEYS ->
-                ObjectFormat.parseMessage(family.name(), value, KeyEntry.parser())
-                        .getReceipt()
-                        .getVersion();
             case BLOCKS, REMOVED_BLOCKS ->
                 Blocks.decodeBlock(family, value).getBlock().getAddedVersion();
             case TABLE_HEADS -> Tables.HEADS.parseValue(value).getChangedVersion();

@@ -72,6 +72,9 @@ public final class DatabaseImport {
         // IndexView.scanAbove would prefer an old removal to an imported one with a lower version.
         boolean isReleasing = index == 0 && ErasureQueue.awaitsPurge(decision.getView(), name);
         if (page.getIndex() == index && !isReleasing) {
+            if (pending.getImportId() == 0) {
+                pending.setImportId(decision.getLogPosition());
+            }
             DatabaseEntry.Builder database =
                     writeEntries(decision, request, index == 0 ? null : stored, pending, ledger).toBuilder()
                             .setDropped(true)
@@ -141,11 +144,9 @@ public final class DatabaseImport {
                 .setCreationDowntimeMs(Removals.measureDowntimeMillis(decision))
                 .setImportTimeMs(decision.getWallTime().millis())
                 .setMaxImportTimeMs(decision.getWallTime().getMaxMillis());
-        if (database.hasUsage()) {
-            // It is a time of the source shard's clock.
-            database.getUsageBuilder().clearQuotaTimeUs();
-        }
+        database.setUsage(Usage.importUsage(database.build(), pending));
         if (pending.hasDroppedEntry()) {
+            KeyEntries.completeImport(decision, name, pending.getImportId());
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
         } else {
             checkClocks(decision.getWallTime());
@@ -226,6 +227,9 @@ public final class DatabaseImport {
             if (!pending.hasDroppedEntry()) {
                 content.getFutureRequestIdsList().forEach(id -> ledger.recordUnknownOutcome(RequestId.parse(id)));
             }
+            if (pending.hasDroppedEntry()) {
+                prefetchKeyEntries(decision.getView(), request.getDatabase(), content);
+            }
             for (BackupPage.Entry entry : content.getEntriesList()) {
                 Family family = DatabaseExport.getFamily(entry);
                 checkPage(
@@ -257,6 +261,8 @@ public final class DatabaseImport {
                         && Blocks.decodeLastRemoval(value)
                                 > requireNonNull(database).getVersion()) {
                     Blocks.undoLastRemoval(decision.getBatch(), key, value);
+                } else if (family == Family.IDEMPOTENCY_KEYS && pending.hasDroppedEntry()) {
+                    KeyEntries.importEntry(decision, request.getDatabase(), pending.getImportId(), key, value);
                 } else {
                     decision.getBatch().put(family, key, value.toByteArray());
                 }
@@ -270,6 +276,15 @@ public final class DatabaseImport {
         checkPage(page, !locations.hasNext(), "has more blocks than block entries");
         checkPage(page, database != null, "has no database entry");
         return requireNonNull(database);
+    }
+
+    private static void prefetchKeyEntries(IndexView view, String name, BackupPage content) {
+        view.prefetchKeys(
+                Family.IDEMPOTENCY_KEYS,
+                content.getEntriesList().stream()
+                        .filter(entry -> DatabaseExport.getFamily(entry) == Family.IDEMPOTENCY_KEYS)
+                        .map(entry -> DatabaseExport.encodeKey(name, entry))
+                        .toList());
     }
 
     private static void importOutcome(

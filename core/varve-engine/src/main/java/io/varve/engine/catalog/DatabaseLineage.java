@@ -100,7 +100,7 @@ public final class DatabaseLineage {
 
     /** Returns whether {@code name} was created again after a drop. */
     public static boolean hasPredecessor(IndexView view, String name) {
-        DatabaseEntry database = Databases.findEntry(view, name);
+        DatabaseEntry database = findLocalEntry(view, name);
         return database != null && database.getFirstVersion() > 0;
     }
 }

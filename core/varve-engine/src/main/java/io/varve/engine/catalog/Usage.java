@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.PendingImport;
 import io.varve.engine.format.UsageEntry;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -68,6 +69,25 @@ public final class Usage {
                 : usage;
     }
 
+    /**
+     * Returns the usage with which {@code restored} starts. Its sizes describe its data, so they come from the backup. Its activity was
+     * counted at the source already, so a copy starts at zero, and a database that replaces its dropped self continues from there.
+     */
+    static UsageEntry.Builder importUsage(DatabaseEntry restored, PendingImport pending) {
+        UsageEntry.Builder usage = getUsage(restored).toBuilder().clearQuotaTimeUs();
+        if (!pending.hasDroppedEntry()) {
+            return usage.clearReadCount()
+                    .clearRewriteGrowthBytes()
+                    .setInheritedCommitCount(restored.getVersion() - restored.getFirstVersion());
+        }
+        DatabaseEntry dropped = pending.getDroppedEntry();
+        return dropped.getFirstVersion() != restored.getFirstVersion()
+                ? usage
+                : usage.setReadCount(Math.max(
+                                usage.getReadCount(), dropped.getUsage().getReadCount()))
+                        .setInheritedCommitCount(dropped.getUsage().getInheritedCommitCount());
+    }
+
     /** Call this after any change of the replaced bytes of {@code usage}, which it marks as valid. */
     static void addStoredBytes(UsageEntry.Builder usage, long byteCount) {
         usage.setStoredBytes(usage.getStoredBytes() + byteCount)
@@ -77,7 +97,7 @@ public final class Usage {
     static UsageDescriptor describeUsage(IndexView view, String name, DatabaseEntry database) {
         UsageEntry usage = getUsage(database);
         UsageDescriptor.Builder descriptor = UsageDescriptor.newBuilder()
-                .setCommitCount(database.getVersion() - database.getFirstVersion())
+                .setCommitCount(database.getVersion() - database.getFirstVersion() - usage.getInheritedCommitCount())
                 .setReadCount(usage.getReadCount())
                 .setNextBlockId(PreparedCommits.getFirstUncommittedId(database))
                 .setPolicy(Policies.toMessage(Policies.resolvePolicy(view, name)));
