@@ -26,7 +26,7 @@ from varve.v1 import insertion_pb2 as varve_dot_v1_dot_insertion__pb2
 from varve.v1 import offset_pb2 as varve_dot_v1_dot_offset__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/commit.proto\x12\x08varve.v1\x1a\x18varve/v1/insertion.proto\x1a\x15varve/v1/offset.proto\"\x10\n\x0e\x43reateDatabase\"H\n\x0c\x44ropDatabase\x12\r\n\x05\x66orce\x18\x01 \x01(\x08\x12\x19\n\x0bmax_horizon\x18\x8c\x01 \x01(\x04H\x00\x88\x01\x01\x42\x0e\n\x0c_max_horizon\"\xd5\x02\n\x06\x43ommit\x12&\n\x07\x63hanges\x18\x01 \x03(\x0b\x32\x15.varve.v1.TableChange\x12\x1d\n\x10\x65xpected_version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x33\n\x10tables_unchanged\x18\x03 \x01(\x0b\x32\x19.varve.v1.TablesUnchanged\x12\x0f\n\x07message\x18\x04 \x01(\t\x12\'\n\x07offsets\x18\x05 \x03(\x0b\x32\x16.varve.v1.OffsetChange\x12\x30\n\x0btransaction\x18\x0e \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\x12\x13\n\x0b\x62\x61tch_count\x18\x0f \x01(\r\x12!\n\x13max_restore_version\x18\xca\x02 \x01(\x04H\x01\x88\x01\x01\x42\x13\n\x11_expected_versionB\x16\n\x14_max_restore_version\"@\n\x11TransactionHandle\x12\n\n\x02id\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\x10\n\x08sequence\x18\x03 \x01(\r\"8\n\x0fTablesUnchanged\x12\x15\n\rsince_version\x18\x01 \x01(\x04\x12\x0e\n\x06tables\x18\x02 \x03(\t\"\xeb\x03\n\x0bTableChange\x12\r\n\x05table\x18\x01 \x01(\t\x12(\n\x0c\x61\x64\x64\x65\x64_blocks\x18\x02 \x03(\x0b\x32\x12.varve.v1.NewBlock\x12\x19\n\x11removed_block_ids\x18\x03 \x03(\x04\x12\x15\n\x08metadata\x18\x04 \x01(\x0cH\x00\x88\x01\x01\x12\x1e\n\x11\x65xpected_metadata\x18\x05 \x01(\x0cH\x01\x88\x01\x01\x12\x10\n\x08truncate\x18\x06 \x01(\x08\x12\x0c\n\x04\x64rop\x18\x07 \x01(\x08\x12\x19\n\x11metadata_required\x18\x08 \x01(\x08\x12&\n\tinsertion\x18\t \x01(\x0b\x32\x13.varve.v1.Insertion\x12+\n\x0cno_insertion\x18\n \x01(\x0b\x32\x15.varve.v1.NoInsertion\x12\x1a\n\x12staged_block_count\x18\x0e \x01(\r\x12\x15\n\rstaged_digest\x18\x0f \x01(\x0c\x12#\n\x16staged_metadata_digest\x18\r \x01(\x06H\x02\x88\x01\x01\x12+\n\x0c\x66ormat_check\x18\x0c \x01(\x0b\x32\x15.varve.v1.FormatCheckB\x0b\n\t_metadataB\x14\n\x12_expected_metadataB\x19\n\x17_staged_metadata_digest\"X\n\x0b\x46ormatCheck\x12\x15\n\rcolumn_hashes\x18\x01 \x03(\x06\x12\x1a\n\x12requires_new_table\x18\x02 \x01(\x08\x12\x16\n\rchanges_names\x18\xca\x02 \x01(\x08\"\xc8\x01\n\x08NewBlock\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\x12\x14\n\x0c\x63ontent_hash\x18\x02 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x03 \x01(\r\x12\x10\n\x08metadata\x18\x04 \x01(\x0c\x12\x1e\n\x11uncompressed_data\x18\x05 \x01(\x0cH\x00\x88\x01\x01\x12\x10\n\x08verified\x18\x06 \x01(\x08\x12#\n\x04head\x18\x07 \x01(\x0b\x32\x15.varve.v1.StoredRangeB\x14\n\x12_uncompressed_data\"=\n\x0bStoredRange\x12\x0e\n\x06offset\x18\x01 \x01(\r\x12\x0c\n\x04size\x18\x02 \x01(\r\x12\x10\n\x08\x63hecksum\x18\x03 \x01(\x07\"\xa2\x01\n\rCommitReceipt\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x03 \x01(\t\x12\x16\n\x0e\x66irst_block_id\x18\x04 \x01(\x04\x12\x19\n\x11\x61\x64\x64\x65\x64_block_count\x18\x05 \x01(\r\x12!\n\x03job\x18\x0f \x01(\x0b\x32\x14.varve.v1.JobSummary\"M\n\nJobSummary\x12\x18\n\x10\x61rguments_digest\x18\x01 \x01(\x0c\x12\x0e\n\x06result\x18\x02 \x03(\x03\x12\x15\n\rinputs_digest\x18\x03 \x01(\x0c\":\n\x0eGetLogPosition\x12\x12\n\nfor_upload\x18\x01 \x01(\x08\x12\x14\n\x0b\x66or_removal\x18\xc0\x02 \x01(\x08\"\xeb\x01\n\tLogStatus\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x19\n\x11upload_generation\x18\x02 \x01(\x04\x12\x1b\n\rshard_time_us\x18\x8c\x01 \x01(\x03H\x00\x88\x01\x01\x12\x15\n\x07time_ms\x18\x84\x02 \x01(\x03H\x01\x88\x01\x01\x12\x1c\n\x0eleader_time_ms\x18\xc0\x02 \x01(\x03H\x02\x88\x01\x01\x12*\n\x0b\x65poch_clock\x18\xf2\x02 \x01(\x0b\x32\x14.varve.v1.EpochClockB\x10\n\x0e_shard_time_usB\n\n\x08_time_msB\x11\n\x0f_leader_time_ms\"n\n\nEpochClock\x12\x16\n\x0estart_position\x18\x01 \x01(\x04\x12\x14\n\x0c\x65nd_position\x18\x02 \x01(\x04\x12\x1b\n\x13start_shard_time_us\x18\x03 \x01(\x03\x12\x15\n\rstart_time_ms\x18\x04 \x01(\x03\x42%\n\x14io.varve.protocol.v1B\x0b\x43ommitProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15varve/v1/commit.proto\x12\x08varve.v1\x1a\x18varve/v1/insertion.proto\x1a\x15varve/v1/offset.proto\"\x10\n\x0e\x43reateDatabase\"\x8f\x01\n\x0c\x44ropDatabase\x12\r\n\x05\x66orce\x18\x01 \x01(\x08\x12\x19\n\x0bmax_horizon\x18\x8c\x01 \x01(\x04H\x01\x88\x01\x01\x12\x1a\n\x10observed_version\x18\x37 \x01(\x04H\x00\x12\x1f\n\x15unfinished_restore_id\x18\x38 \x01(\x04H\x00\x42\x08\n\x06targetB\x0e\n\x0c_max_horizon\"\xd5\x02\n\x06\x43ommit\x12&\n\x07\x63hanges\x18\x01 \x03(\x0b\x32\x15.varve.v1.TableChange\x12\x1d\n\x10\x65xpected_version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x33\n\x10tables_unchanged\x18\x03 \x01(\x0b\x32\x19.varve.v1.TablesUnchanged\x12\x0f\n\x07message\x18\x04 \x01(\t\x12\'\n\x07offsets\x18\x05 \x03(\x0b\x32\x16.varve.v1.OffsetChange\x12\x30\n\x0btransaction\x18\x0e \x01(\x0b\x32\x1b.varve.v1.TransactionHandle\x12\x13\n\x0b\x62\x61tch_count\x18\x0f \x01(\r\x12!\n\x13max_restore_version\x18\xca\x02 \x01(\x04H\x01\x88\x01\x01\x42\x13\n\x11_expected_versionB\x16\n\x14_max_restore_version\"@\n\x11TransactionHandle\x12\n\n\x02id\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\x10\n\x08sequence\x18\x03 \x01(\r\"8\n\x0fTablesUnchanged\x12\x15\n\rsince_version\x18\x01 \x01(\x04\x12\x0e\n\x06tables\x18\x02 \x03(\t\"\xeb\x03\n\x0bTableChange\x12\r\n\x05table\x18\x01 \x01(\t\x12(\n\x0c\x61\x64\x64\x65\x64_blocks\x18\x02 \x03(\x0b\x32\x12.varve.v1.NewBlock\x12\x19\n\x11removed_block_ids\x18\x03 \x03(\x04\x12\x15\n\x08metadata\x18\x04 \x01(\x0cH\x00\x88\x01\x01\x12\x1e\n\x11\x65xpected_metadata\x18\x05 \x01(\x0cH\x01\x88\x01\x01\x12\x10\n\x08truncate\x18\x06 \x01(\x08\x12\x0c\n\x04\x64rop\x18\x07 \x01(\x08\x12\x19\n\x11metadata_required\x18\x08 \x01(\x08\x12&\n\tinsertion\x18\t \x01(\x0b\x32\x13.varve.v1.Insertion\x12+\n\x0cno_insertion\x18\n \x01(\x0b\x32\x15.varve.v1.NoInsertion\x12\x1a\n\x12staged_block_count\x18\x0e \x01(\r\x12\x15\n\rstaged_digest\x18\x0f \x01(\x0c\x12#\n\x16staged_metadata_digest\x18\r \x01(\x06H\x02\x88\x01\x01\x12+\n\x0c\x66ormat_check\x18\x0c \x01(\x0b\x32\x15.varve.v1.FormatCheckB\x0b\n\t_metadataB\x14\n\x12_expected_metadataB\x19\n\x17_staged_metadata_digest\"X\n\x0b\x46ormatCheck\x12\x15\n\rcolumn_hashes\x18\x01 \x03(\x06\x12\x1a\n\x12requires_new_table\x18\x02 \x01(\x08\x12\x16\n\rchanges_names\x18\xca\x02 \x01(\x08\"\xc8\x01\n\x08NewBlock\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\x12\x14\n\x0c\x63ontent_hash\x18\x02 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x03 \x01(\r\x12\x10\n\x08metadata\x18\x04 \x01(\x0c\x12\x1e\n\x11uncompressed_data\x18\x05 \x01(\x0cH\x00\x88\x01\x01\x12\x10\n\x08verified\x18\x06 \x01(\x08\x12#\n\x04head\x18\x07 \x01(\x0b\x32\x15.varve.v1.StoredRangeB\x14\n\x12_uncompressed_data\"=\n\x0bStoredRange\x12\x0e\n\x06offset\x18\x01 \x01(\r\x12\x0c\n\x04size\x18\x02 \x01(\r\x12\x10\n\x08\x63hecksum\x18\x03 \x01(\x07\"\xb2\x01\n\rCommitReceipt\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x03 \x01(\t\x12\x16\n\x0e\x66irst_block_id\x18\x04 \x01(\x04\x12\x19\n\x11\x61\x64\x64\x65\x64_block_count\x18\x05 \x01(\r\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04\x12!\n\x03job\x18\x0f \x01(\x0b\x32\x14.varve.v1.JobSummary\"M\n\nJobSummary\x12\x18\n\x10\x61rguments_digest\x18\x01 \x01(\x0c\x12\x0e\n\x06result\x18\x02 \x03(\x03\x12\x15\n\rinputs_digest\x18\x03 \x01(\x0c\"M\n\x0eGetLogPosition\x12\x12\n\nfor_upload\x18\x01 \x01(\x08\x12\x14\n\x0b\x66or_removal\x18\xc0\x02 \x01(\x08\x12\x11\n\tconfirmed\x18\x37 \x01(\x08\"\xeb\x01\n\tLogStatus\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x19\n\x11upload_generation\x18\x02 \x01(\x04\x12\x1b\n\rshard_time_us\x18\x8c\x01 \x01(\x03H\x00\x88\x01\x01\x12\x15\n\x07time_ms\x18\x84\x02 \x01(\x03H\x01\x88\x01\x01\x12\x1c\n\x0eleader_time_ms\x18\xc0\x02 \x01(\x03H\x02\x88\x01\x01\x12*\n\x0b\x65poch_clock\x18\xf2\x02 \x01(\x0b\x32\x14.varve.v1.EpochClockB\x10\n\x0e_shard_time_usB\n\n\x08_time_msB\x11\n\x0f_leader_time_ms\"n\n\nEpochClock\x12\x16\n\x0estart_position\x18\x01 \x01(\x04\x12\x14\n\x0c\x65nd_position\x18\x02 \x01(\x04\x12\x1b\n\x13start_shard_time_us\x18\x03 \x01(\x03\x12\x15\n\rstart_time_ms\x18\x04 \x01(\x03\x42%\n\x14io.varve.protocol.v1B\x0b\x43ommitProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -36,30 +36,30 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._serialized_options = b'\n\024io.varve.protocol.v1B\013CommitProtoP\001'
   _globals['_CREATEDATABASE']._serialized_start=84
   _globals['_CREATEDATABASE']._serialized_end=100
-  _globals['_DROPDATABASE']._serialized_start=102
-  _globals['_DROPDATABASE']._serialized_end=174
-  _globals['_COMMIT']._serialized_start=177
-  _globals['_COMMIT']._serialized_end=518
-  _globals['_TRANSACTIONHANDLE']._serialized_start=520
-  _globals['_TRANSACTIONHANDLE']._serialized_end=584
-  _globals['_TABLESUNCHANGED']._serialized_start=586
-  _globals['_TABLESUNCHANGED']._serialized_end=642
-  _globals['_TABLECHANGE']._serialized_start=645
-  _globals['_TABLECHANGE']._serialized_end=1136
-  _globals['_FORMATCHECK']._serialized_start=1138
-  _globals['_FORMATCHECK']._serialized_end=1226
-  _globals['_NEWBLOCK']._serialized_start=1229
-  _globals['_NEWBLOCK']._serialized_end=1429
-  _globals['_STOREDRANGE']._serialized_start=1431
-  _globals['_STOREDRANGE']._serialized_end=1492
-  _globals['_COMMITRECEIPT']._serialized_start=1495
-  _globals['_COMMITRECEIPT']._serialized_end=1657
-  _globals['_JOBSUMMARY']._serialized_start=1659
-  _globals['_JOBSUMMARY']._serialized_end=1736
-  _globals['_GETLOGPOSITION']._serialized_start=1738
-  _globals['_GETLOGPOSITION']._serialized_end=1796
-  _globals['_LOGSTATUS']._serialized_start=1799
-  _globals['_LOGSTATUS']._serialized_end=2034
-  _globals['_EPOCHCLOCK']._serialized_start=2036
-  _globals['_EPOCHCLOCK']._serialized_end=2146
+  _globals['_DROPDATABASE']._serialized_start=103
+  _globals['_DROPDATABASE']._serialized_end=246
+  _globals['_COMMIT']._serialized_start=249
+  _globals['_COMMIT']._serialized_end=590
+  _globals['_TRANSACTIONHANDLE']._serialized_start=592
+  _globals['_TRANSACTIONHANDLE']._serialized_end=656
+  _globals['_TABLESUNCHANGED']._serialized_start=658
+  _globals['_TABLESUNCHANGED']._serialized_end=714
+  _globals['_TABLECHANGE']._serialized_start=717
+  _globals['_TABLECHANGE']._serialized_end=1208
+  _globals['_FORMATCHECK']._serialized_start=1210
+  _globals['_FORMATCHECK']._serialized_end=1298
+  _globals['_NEWBLOCK']._serialized_start=1301
+  _globals['_NEWBLOCK']._serialized_end=1501
+  _globals['_STOREDRANGE']._serialized_start=1503
+  _globals['_STOREDRANGE']._serialized_end=1564
+  _globals['_COMMITRECEIPT']._serialized_start=1567
+  _globals['_COMMITRECEIPT']._serialized_end=1745
+  _globals['_JOBSUMMARY']._serialized_start=1747
+  _globals['_JOBSUMMARY']._serialized_end=1824
+  _globals['_GETLOGPOSITION']._serialized_start=1826
+  _globals['_GETLOGPOSITION']._serialized_end=1903
+  _globals['_LOGSTATUS']._serialized_start=1906
+  _globals['_LOGSTATUS']._serialized_end=2141
+  _globals['_EPOCHCLOCK']._serialized_start=2143
+  _globals['_EPOCHCLOCK']._serialized_end=2253
 # @@protoc_insertion_point(module_scope)

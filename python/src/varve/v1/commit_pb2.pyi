@@ -12,12 +12,16 @@ class CreateDatabase(_message.Message):
     def __init__(self) -> None: ...
 
 class DropDatabase(_message.Message):
-    __slots__ = ("force", "max_horizon")
+    __slots__ = ("force", "max_horizon", "observed_version", "unfinished_restore_id")
     FORCE_FIELD_NUMBER: _ClassVar[int]
     MAX_HORIZON_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_RESTORE_ID_FIELD_NUMBER: _ClassVar[int]
     force: bool
     max_horizon: int
-    def __init__(self, force: bool = ..., max_horizon: _Optional[int] = ...) -> None: ...
+    observed_version: int
+    unfinished_restore_id: int
+    def __init__(self, force: bool = ..., max_horizon: _Optional[int] = ..., observed_version: _Optional[int] = ..., unfinished_restore_id: _Optional[int] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("changes", "expected_version", "tables_unchanged", "message", "offsets", "transaction", "batch_count", "max_restore_version")
@@ -128,20 +132,22 @@ class StoredRange(_message.Message):
     def __init__(self, offset: _Optional[int] = ..., size: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class CommitReceipt(_message.Message):
-    __slots__ = ("version", "commit_time_ms", "request_id", "first_block_id", "added_block_count", "job")
+    __slots__ = ("version", "commit_time_ms", "request_id", "first_block_id", "added_block_count", "tag_id", "job")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     FIRST_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     ADDED_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    TAG_ID_FIELD_NUMBER: _ClassVar[int]
     JOB_FIELD_NUMBER: _ClassVar[int]
     version: int
     commit_time_ms: int
     request_id: str
     first_block_id: int
     added_block_count: int
+    tag_id: int
     job: JobSummary
-    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., job: _Optional[_Union[JobSummary, _Mapping]] = ...) -> None: ...
+    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., tag_id: _Optional[int] = ..., job: _Optional[_Union[JobSummary, _Mapping]] = ...) -> None: ...
 
 class JobSummary(_message.Message):
     __slots__ = ("arguments_digest", "result", "inputs_digest")
@@ -154,12 +160,14 @@ class JobSummary(_message.Message):
     def __init__(self, arguments_digest: _Optional[bytes] = ..., result: _Optional[_Iterable[int]] = ..., inputs_digest: _Optional[bytes] = ...) -> None: ...
 
 class GetLogPosition(_message.Message):
-    __slots__ = ("for_upload", "for_removal")
+    __slots__ = ("for_upload", "for_removal", "confirmed")
     FOR_UPLOAD_FIELD_NUMBER: _ClassVar[int]
     FOR_REMOVAL_FIELD_NUMBER: _ClassVar[int]
+    CONFIRMED_FIELD_NUMBER: _ClassVar[int]
     for_upload: bool
     for_removal: bool
-    def __init__(self, for_upload: bool = ..., for_removal: bool = ...) -> None: ...
+    confirmed: bool
+    def __init__(self, for_upload: bool = ..., for_removal: bool = ..., confirmed: bool = ...) -> None: ...
 
 class LogStatus(_message.Message):
     __slots__ = ("log_position", "upload_generation", "shard_time_us", "time_ms", "leader_time_ms", "epoch_clock")

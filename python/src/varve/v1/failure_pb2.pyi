@@ -22,6 +22,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     TIMEOUT: _ClassVar[FailureCode]
     LEDGER_EXPIRED: _ClassVar[FailureCode]
     SUPERSEDED: _ClassVar[FailureCode]
+    REQUEST_ID_IN_USE: _ClassVar[FailureCode]
     VERSION_CONFLICT: _ClassVar[FailureCode]
     METADATA_CONFLICT: _ClassVar[FailureCode]
     DATABASE_NOT_FOUND: _ClassVar[FailureCode]
@@ -40,6 +41,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     OFFSET_CONFLICT: _ClassVar[FailureCode]
     BYTE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
     RATE_QUOTA_EXCEEDED: _ClassVar[FailureCode]
+    SCHEMA_CHANGED: _ClassVar[FailureCode]
     TRANSACTION_NOT_FOUND: _ClassVar[FailureCode]
     TRANSACTION_CLOSED: _ClassVar[FailureCode]
     TRANSACTION_FENCED: _ClassVar[FailureCode]
@@ -71,6 +73,7 @@ CONNECTION_LOST: FailureCode
 TIMEOUT: FailureCode
 LEDGER_EXPIRED: FailureCode
 SUPERSEDED: FailureCode
+REQUEST_ID_IN_USE: FailureCode
 VERSION_CONFLICT: FailureCode
 METADATA_CONFLICT: FailureCode
 DATABASE_NOT_FOUND: FailureCode
@@ -89,6 +92,7 @@ CLOCK_SKEW: FailureCode
 OFFSET_CONFLICT: FailureCode
 BYTE_QUOTA_EXCEEDED: FailureCode
 RATE_QUOTA_EXCEEDED: FailureCode
+SCHEMA_CHANGED: FailureCode
 TRANSACTION_NOT_FOUND: FailureCode
 TRANSACTION_CLOSED: FailureCode
 TRANSACTION_FENCED: FailureCode
@@ -111,7 +115,7 @@ ALREADY_COMMITTED: FailureCode
 REQUEST_ID_REUSED: FailureCode
 
 class Failure(_message.Message):
-    __slots__ = ("outcome_class", "code", "message", "retry_delay_ms", "current_version", "log_position", "existing_commit")
+    __slots__ = ("outcome_class", "code", "message", "retry_delay_ms", "current_version", "log_position", "existing_commit", "unfinished_restore_id")
     OUTCOME_CLASS_FIELD_NUMBER: _ClassVar[int]
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
@@ -119,6 +123,7 @@ class Failure(_message.Message):
     CURRENT_VERSION_FIELD_NUMBER: _ClassVar[int]
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     EXISTING_COMMIT_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_RESTORE_ID_FIELD_NUMBER: _ClassVar[int]
     outcome_class: OutcomeClass
     code: FailureCode
     message: str
@@ -126,4 +131,5 @@ class Failure(_message.Message):
     current_version: int
     log_position: int
     existing_commit: _commit_pb2.CommitReceipt
-    def __init__(self, outcome_class: _Optional[_Union[OutcomeClass, str]] = ..., code: _Optional[_Union[FailureCode, str]] = ..., message: _Optional[str] = ..., retry_delay_ms: _Optional[int] = ..., current_version: _Optional[int] = ..., log_position: _Optional[int] = ..., existing_commit: _Optional[_Union[_commit_pb2.CommitReceipt, _Mapping]] = ...) -> None: ...
+    unfinished_restore_id: int
+    def __init__(self, outcome_class: _Optional[_Union[OutcomeClass, str]] = ..., code: _Optional[_Union[FailureCode, str]] = ..., message: _Optional[str] = ..., retry_delay_ms: _Optional[int] = ..., current_version: _Optional[int] = ..., log_position: _Optional[int] = ..., existing_commit: _Optional[_Union[_commit_pb2.CommitReceipt, _Mapping]] = ..., unfinished_restore_id: _Optional[int] = ...) -> None: ...

@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/history.proto\x12\x08varve.v1\";\n\tCreateTag\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x14\n\x07version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_version\"\x19\n\tDeleteTag\x12\x0c\n\x04name\x18\x01 \x01(\t\"-\n\x08ListTags\x12\x12\n\nafter_name\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\"B\n\x07TagPage\x12%\n\x04tags\x18\x01 \x03(\x0b\x32\x17.varve.v1.TagDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"u\n\rTagDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63reate_time_ms\x18\x03 \x01(\x03\x12\x15\n\x0clog_position\x18\x8c\x01 \x01(\x04\x12\x16\n\rshard_time_us\x18\xc0\x02 \x01(\x03\"p\n\x07Restore\x12\x14\n\x07version\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x1d\n\x10\x65xpected_version\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x0f\n\x07message\x18\x03 \x01(\tB\n\n\x08_versionB\x13\n\x11_expected_version\"/\n\x05Watch\x12\x15\n\rafter_version\x18\x01 \x01(\x04\x12\x0f\n\x07wait_ms\x18\x02 \x01(\r\"\x91\x01\n\x0e\x45xpireVersions\x12\x18\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04H\x00\x12\x1c\n\x12kept_version_count\x18\x02 \x01(\x04H\x00\x12\x14\n\nmin_age_ms\x18\x03 \x01(\x04H\x00\x12\x19\n\x0bmax_horizon\x18\x8c\x01 \x01(\x04H\x01\x88\x01\x01\x42\x06\n\x04ruleB\x0e\n\x0c_max_horizon\"w\n\x0f\x45stimateRelease\x12\x16\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04\x12\x0c\n\x04\x64rop\x18\x02 \x01(\x08\x12\x14\n\x0c\x63ontinuation\x18\x03 \x01(\x0c\x12(\n\x06\x65xpiry\x18\x04 \x01(\x0b\x32\x18.varve.v1.ExpireVersions\"\x9c\x01\n\x13ReleaseEstimatePage\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x15\n\rversion_count\x18\x02 \x01(\x04\x12\x1c\n\x14tagged_version_count\x18\x03 \x01(\x04\x12\x13\n\x0b\x62lock_count\x18\x04 \x01(\x04\x12\x14\n\x0cstored_bytes\x18\x05 \x01(\x04\x12\x14\n\x0c\x63ontinuation\x18\x06 \x01(\x0c\"#\n\nGetErasure\x12\x15\n\rwith_retained\x18\x01 \x01(\x08\"\xb6\x01\n\rErasureStatus\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x1d\n\x10pending_position\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x38\n\x08retained\x18\x03 \x01(\x0b\x32$.varve.v1.RetainedVersionsDescriptorH\x00\x12\x14\n\nis_dropped\x18\x04 \x01(\x08H\x00\x42\x0b\n\tremainderB\x13\n\x11_pending_position\"l\n\x1aRetainedVersionsDescriptor\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12%\n\x04tags\x18\x03 \x03(\x0b\x32\x17.varve.v1.TagDescriptorB&\n\x14io.varve.protocol.v1B\x0cHistoryProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16varve/v1/history.proto\x12\x08varve.v1\";\n\tCreateTag\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x14\n\x07version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_version\")\n\tDeleteTag\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04\"-\n\x08ListTags\x12\x12\n\nafter_name\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\"B\n\x07TagPage\x12%\n\x04tags\x18\x01 \x03(\x0b\x32\x17.varve.v1.TagDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"\x85\x01\n\rTagDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63reate_time_ms\x18\x03 \x01(\x03\x12\x15\n\x0clog_position\x18\x8c\x01 \x01(\x04\x12\x16\n\rshard_time_us\x18\xc0\x02 \x01(\x03\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04\"p\n\x07Restore\x12\x14\n\x07version\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x1d\n\x10\x65xpected_version\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x0f\n\x07message\x18\x03 \x01(\tB\n\n\x08_versionB\x13\n\x11_expected_version\"/\n\x05Watch\x12\x15\n\rafter_version\x18\x01 \x01(\x04\x12\x0f\n\x07wait_ms\x18\x02 \x01(\r\"\xc5\x01\n\x0e\x45xpireVersions\x12\x18\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04H\x00\x12\x1c\n\x12kept_version_count\x18\x02 \x01(\x04H\x00\x12\x14\n\nmin_age_ms\x18\x03 \x01(\x04H\x00\x12\x19\n\x0bmax_horizon\x18\x8c\x01 \x01(\x04H\x01\x88\x01\x01\x12\x1d\n\x10observed_version\x18\x37 \x01(\x04H\x02\x88\x01\x01\x42\x06\n\x04ruleB\x0e\n\x0c_max_horizonB\x13\n\x11_observed_version\"w\n\x0f\x45stimateRelease\x12\x16\n\x0e\x62\x65\x66ore_version\x18\x01 \x01(\x04\x12\x0c\n\x04\x64rop\x18\x02 \x01(\x08\x12\x14\n\x0c\x63ontinuation\x18\x03 \x01(\x0c\x12(\n\x06\x65xpiry\x18\x04 \x01(\x0b\x32\x18.varve.v1.ExpireVersions\"\xd0\x01\n\x13ReleaseEstimatePage\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x15\n\rversion_count\x18\x02 \x01(\x04\x12\x1c\n\x14tagged_version_count\x18\x03 \x01(\x04\x12\x13\n\x0b\x62lock_count\x18\x04 \x01(\x04\x12\x14\n\x0cstored_bytes\x18\x05 \x01(\x04\x12\x14\n\x0c\x63ontinuation\x18\x06 \x01(\x0c\x12\x1d\n\x10observed_version\x18\x37 \x01(\x04H\x00\x88\x01\x01\x42\x13\n\x11_observed_version\"#\n\nGetErasure\x12\x15\n\rwith_retained\x18\x01 \x01(\x08\"\xb6\x01\n\rErasureStatus\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x1d\n\x10pending_position\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x38\n\x08retained\x18\x03 \x01(\x0b\x32$.varve.v1.RetainedVersionsDescriptorH\x00\x12\x14\n\nis_dropped\x18\x04 \x01(\x08H\x00\x42\x0b\n\tremainderB\x13\n\x11_pending_position\"l\n\x1aRetainedVersionsDescriptor\x12\x0f\n\x07horizon\x18\x01 \x01(\x04\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12%\n\x04tags\x18\x03 \x03(\x0b\x32\x17.varve.v1.TagDescriptorB&\n\x14io.varve.protocol.v1B\x0cHistoryProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,27 +35,27 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CREATETAG']._serialized_start=36
   _globals['_CREATETAG']._serialized_end=95
   _globals['_DELETETAG']._serialized_start=97
-  _globals['_DELETETAG']._serialized_end=122
-  _globals['_LISTTAGS']._serialized_start=124
-  _globals['_LISTTAGS']._serialized_end=169
-  _globals['_TAGPAGE']._serialized_start=171
-  _globals['_TAGPAGE']._serialized_end=237
-  _globals['_TAGDESCRIPTOR']._serialized_start=239
-  _globals['_TAGDESCRIPTOR']._serialized_end=356
-  _globals['_RESTORE']._serialized_start=358
-  _globals['_RESTORE']._serialized_end=470
-  _globals['_WATCH']._serialized_start=472
-  _globals['_WATCH']._serialized_end=519
-  _globals['_EXPIREVERSIONS']._serialized_start=522
-  _globals['_EXPIREVERSIONS']._serialized_end=667
-  _globals['_ESTIMATERELEASE']._serialized_start=669
-  _globals['_ESTIMATERELEASE']._serialized_end=788
-  _globals['_RELEASEESTIMATEPAGE']._serialized_start=791
-  _globals['_RELEASEESTIMATEPAGE']._serialized_end=947
-  _globals['_GETERASURE']._serialized_start=949
-  _globals['_GETERASURE']._serialized_end=984
-  _globals['_ERASURESTATUS']._serialized_start=987
-  _globals['_ERASURESTATUS']._serialized_end=1169
-  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_start=1171
-  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_end=1279
+  _globals['_DELETETAG']._serialized_end=138
+  _globals['_LISTTAGS']._serialized_start=140
+  _globals['_LISTTAGS']._serialized_end=185
+  _globals['_TAGPAGE']._serialized_start=187
+  _globals['_TAGPAGE']._serialized_end=253
+  _globals['_TAGDESCRIPTOR']._serialized_start=256
+  _globals['_TAGDESCRIPTOR']._serialized_end=389
+  _globals['_RESTORE']._serialized_start=391
+  _globals['_RESTORE']._serialized_end=503
+  _globals['_WATCH']._serialized_start=505
+  _globals['_WATCH']._serialized_end=552
+  _globals['_EXPIREVERSIONS']._serialized_start=555
+  _globals['_EXPIREVERSIONS']._serialized_end=752
+  _globals['_ESTIMATERELEASE']._serialized_start=754
+  _globals['_ESTIMATERELEASE']._serialized_end=873
+  _globals['_RELEASEESTIMATEPAGE']._serialized_start=876
+  _globals['_RELEASEESTIMATEPAGE']._serialized_end=1084
+  _globals['_GETERASURE']._serialized_start=1086
+  _globals['_GETERASURE']._serialized_end=1121
+  _globals['_ERASURESTATUS']._serialized_start=1124
+  _globals['_ERASURESTATUS']._serialized_end=1306
+  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_start=1308
+  _globals['_RETAINEDVERSIONSDESCRIPTOR']._serialized_end=1416
 # @@protoc_insertion_point(module_scope)

@@ -14,10 +14,12 @@ class CreateTag(_message.Message):
     def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
 
 class DeleteTag(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "tag_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    TAG_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    tag_id: int
+    def __init__(self, name: _Optional[str] = ..., tag_id: _Optional[int] = ...) -> None: ...
 
 class ListTags(_message.Message):
     __slots__ = ("after_name", "limit")
@@ -36,18 +38,20 @@ class TagPage(_message.Message):
     def __init__(self, tags: _Optional[_Iterable[_Union[TagDescriptor, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
 
 class TagDescriptor(_message.Message):
-    __slots__ = ("name", "version", "create_time_ms", "log_position", "shard_time_us")
+    __slots__ = ("name", "version", "create_time_ms", "log_position", "shard_time_us", "tag_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     CREATE_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    TAG_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     create_time_ms: int
     log_position: int
     shard_time_us: int
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., create_time_ms: _Optional[int] = ..., log_position: _Optional[int] = ..., shard_time_us: _Optional[int] = ...) -> None: ...
+    tag_id: int
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., create_time_ms: _Optional[int] = ..., log_position: _Optional[int] = ..., shard_time_us: _Optional[int] = ..., tag_id: _Optional[int] = ...) -> None: ...
 
 class Restore(_message.Message):
     __slots__ = ("version", "expected_version", "message")
@@ -68,16 +72,18 @@ class Watch(_message.Message):
     def __init__(self, after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class ExpireVersions(_message.Message):
-    __slots__ = ("before_version", "kept_version_count", "min_age_ms", "max_horizon")
+    __slots__ = ("before_version", "kept_version_count", "min_age_ms", "max_horizon", "observed_version")
     BEFORE_VERSION_FIELD_NUMBER: _ClassVar[int]
     KEPT_VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
     MIN_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     MAX_HORIZON_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
     before_version: int
     kept_version_count: int
     min_age_ms: int
     max_horizon: int
-    def __init__(self, before_version: _Optional[int] = ..., kept_version_count: _Optional[int] = ..., min_age_ms: _Optional[int] = ..., max_horizon: _Optional[int] = ...) -> None: ...
+    observed_version: int
+    def __init__(self, before_version: _Optional[int] = ..., kept_version_count: _Optional[int] = ..., min_age_ms: _Optional[int] = ..., max_horizon: _Optional[int] = ..., observed_version: _Optional[int] = ...) -> None: ...
 
 class EstimateRelease(_message.Message):
     __slots__ = ("before_version", "drop", "continuation", "expiry")
@@ -92,20 +98,22 @@ class EstimateRelease(_message.Message):
     def __init__(self, before_version: _Optional[int] = ..., drop: bool = ..., continuation: _Optional[bytes] = ..., expiry: _Optional[_Union[ExpireVersions, _Mapping]] = ...) -> None: ...
 
 class ReleaseEstimatePage(_message.Message):
-    __slots__ = ("horizon", "version_count", "tagged_version_count", "block_count", "stored_bytes", "continuation")
+    __slots__ = ("horizon", "version_count", "tagged_version_count", "block_count", "stored_bytes", "continuation", "observed_version")
     HORIZON_FIELD_NUMBER: _ClassVar[int]
     VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
     TAGGED_VERSION_COUNT_FIELD_NUMBER: _ClassVar[int]
     BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
     horizon: int
     version_count: int
     tagged_version_count: int
     block_count: int
     stored_bytes: int
     continuation: bytes
-    def __init__(self, horizon: _Optional[int] = ..., version_count: _Optional[int] = ..., tagged_version_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., continuation: _Optional[bytes] = ...) -> None: ...
+    observed_version: int
+    def __init__(self, horizon: _Optional[int] = ..., version_count: _Optional[int] = ..., tagged_version_count: _Optional[int] = ..., block_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., continuation: _Optional[bytes] = ..., observed_version: _Optional[int] = ...) -> None: ...
 
 class GetErasure(_message.Message):
     __slots__ = ("with_retained",)
