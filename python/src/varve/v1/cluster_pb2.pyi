@@ -43,18 +43,20 @@ class ClusterDescriptor(_message.Message):
     def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ..., activity: _Optional[_Union[_activity_pb2.NodeActivity, _Mapping]] = ..., record_sequence: _Optional[int] = ...) -> None: ...
 
 class NodeDescriptor(_message.Message):
-    __slots__ = ("id", "address", "http_address", "pid", "store_id")
+    __slots__ = ("id", "address", "http_address", "pid", "store_id", "protocol_version")
     ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     PID_FIELD_NUMBER: _ClassVar[int]
     STORE_ID_FIELD_NUMBER: _ClassVar[int]
+    PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     id: str
     address: str
     http_address: str
     pid: int
     store_id: str
-    def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ..., store_id: _Optional[str] = ...) -> None: ...
+    protocol_version: int
+    def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ..., store_id: _Optional[str] = ..., protocol_version: _Optional[int] = ...) -> None: ...
 
 class NodeIdentity(_message.Message):
     __slots__ = ("cluster_id", "store_id", "node_id")

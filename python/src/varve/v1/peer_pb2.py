@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from varve.v1 import cluster_pb2 as varve_dot_v1_dot_cluster__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/peer.proto\x12\x08varve.v1\x1a\x16varve/v1/cluster.proto\"\xa7\x03\n\x0bPeerRequest\x12\x13\n\x0breceiver_id\x18\x01 \x01(\t\x12\x12\n\tsender_id\x18\x82\x01 \x01(\t\x12 \n\x05probe\x18\x02 \x01(\x0b\x32\x0f.varve.v1.ProbeH\x00\x12\x31\n\x0eindirect_probe\x18\x03 \x01(\x0b\x32\x17.varve.v1.IndirectProbeH\x00\x12\'\n\x06gossip\x18\x04 \x01(\x0b\x32\x15.varve.v1.ViewEntriesH\x00\x12\x31\n\x0estandby_update\x18\x05 \x01(\x0b\x32\x17.varve.v1.StandbyUpdateH\x00\x12\x35\n\x10prepare_handover\x18\x06 \x01(\x0b\x32\x19.varve.v1.PrepareHandoverH\x00\x12\x37\n\x11\x63omplete_handover\x18\x07 \x01(\x0b\x32\x1a.varve.v1.CompleteHandoverH\x00\x12\x14\n\nget_report\x18\x08 \x01(\x08H\x00\x12+\n\x0bmove_shards\x18\t \x01(\x0b\x32\x14.varve.v1.MoveShardsH\x00\x42\x0b\n\toperation\"\xbc\x01\n\x0cPeerResponse\x12\x16\n\x0ewrong_receiver\x18\x01 \x01(\x08\x12\x10\n\x08\x61\x63\x63\x65pted\x18\x02 \x01(\x08\x12&\n\x07\x65ntries\x18\x03 \x01(\x0b\x32\x15.varve.v1.ViewEntries\x12\x14\n\x0cready_shards\x18\x05 \x03(\r\x12$\n\x06report\x18\x06 \x01(\x0b\x32\x14.varve.v1.NodeReport\x12\x18\n\x0fsender_verified\x18\x82\x01 \x01(\x08J\x04\x08\x04\x10\x05\"\xba\x01\n\nNodeReport\x12\x16\n\x0ethread_wait_us\x18\x01 \x01(\r\x12\x16\n\x0estore_write_ms\x18\x02 \x01(\r\x12\x0f\n\x07writing\x18\x03 \x01(\x08\x12\x1b\n\x13\x65xcess_log_stall_ms\x18\x04 \x01(\r\x12\x0c\n\x04warm\x18\x05 \x01(\x08\x12\x0e\n\x06slowed\x18\x06 \x01(\x08\x12\x17\n\x0eunreadable_key\x18\xdc\x01 \x01(\t\x12\x17\n\x0eunwritable_key\x18\xd4\x02 \x01(\t\"F\n\nMoveShards\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x0e\n\x06shards\x18\x02 \x03(\r\"P\n\x05Probe\x12\x0f\n\x07hold_ms\x18\x01 \x01(\r\x12\x14\n\x0cview_digests\x18\x02 \x03(\x06\x12 \n\x06sender\x18\x03 \x01(\x0b\x32\x10.varve.v1.Member\"M\n\rIndirectProbe\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\"X\n\x0bViewEntries\x12!\n\x07members\x18\x01 \x03(\x0b\x32\x10.varve.v1.Member\x12&\n\x07leaders\x18\x02 \x03(\x0b\x32\x15.varve.v1.ShardLeader\"\xb0\x02\n\x06Member\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x13\n\x0bincarnation\x18\x02 \x01(\x04\x12%\n\x05state\x18\x03 \x01(\x0e\x32\x16.varve.v1.Member.State\x12(\n\x08\x63\x61pacity\x18\x04 \x01(\x0b\x32\x16.varve.v1.NodeCapacity\x12\x10\n\x08revision\x18\x05 \x01(\x04\x12\x0f\n\x07\x65victed\x18\x06 \x01(\x08\x12\x16\n\x0estore_impaired\x18\x07 \x01(\x08\x12\x1c\n\x13reports_store_fault\x18\x98\x02 \x01(\x08\"?\n\x05State\x12\n\n\x06\x41\x43TIVE\x10\x00\x12\x0c\n\x08\x44RAINING\x10\x01\x12\x0f\n\x0bUNREACHABLE\x10\x02\x12\x0b\n\x07REMOVED\x10\x03\")\n\x0cNodeCapacity\x12\x13\n\x0btarget_load\x18\x01 \x01(\rJ\x04\x08\x02\x10\x05\"\x87\x01\n\x0bShardLeader\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12&\n\x04node\x18\x03 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08revision\x18\x04 \x01(\x04\x12\x0c\n\x04load\x18\x05 \x01(\r\x12\x12\n\nstandby_id\x18\x06 \x01(\t\".\n\rStandbyUpdate\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x0e\n\x06update\x18\x02 \x01(\x0c\"\x94\x01\n\x0fPrepareHandover\x12\x0e\n\x06shards\x18\x04 \x03(\r\x12\x30\n\x06reason\x18\x05 \x01(\x0e\x32 .varve.v1.PrepareHandover.Reason\"3\n\x06Reason\x12\x0f\n\x0bREBALANCING\x10\x00\x12\x0c\n\x08SHUTDOWN\x10\x01\"\x04\x08\x02\x10\x02\"\x04\x08\x03\x10\x03J\x04\x08\x01\x10\x04J\x04\x08\x06\x10\x07\"\x99\x01\n\x10\x43ompleteHandover\x12\x38\n\x06shards\x18\x03 \x03(\x0b\x32(.varve.v1.CompleteHandover.ReleasedShard\x1a?\n\rReleasedShard\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x10\n\x08\x65nd_slot\x18\x03 \x01(\x04J\x04\x08\x01\x10\x02J\x04\x08\x02\x10\x03\"e\n\nNodeRecord\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x1d\n\x15heartbeat_interval_ms\x18\x03 \x01(\rB#\n\x14io.varve.protocol.v1B\tPeerProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/peer.proto\x12\x08varve.v1\x1a\x16varve/v1/cluster.proto\"\xa7\x03\n\x0bPeerRequest\x12\x13\n\x0breceiver_id\x18\x01 \x01(\t\x12\x12\n\tsender_id\x18\x82\x01 \x01(\t\x12 \n\x05probe\x18\x02 \x01(\x0b\x32\x0f.varve.v1.ProbeH\x00\x12\x31\n\x0eindirect_probe\x18\x03 \x01(\x0b\x32\x17.varve.v1.IndirectProbeH\x00\x12\'\n\x06gossip\x18\x04 \x01(\x0b\x32\x15.varve.v1.ViewEntriesH\x00\x12\x31\n\x0estandby_update\x18\x05 \x01(\x0b\x32\x17.varve.v1.StandbyUpdateH\x00\x12\x35\n\x10prepare_handover\x18\x06 \x01(\x0b\x32\x19.varve.v1.PrepareHandoverH\x00\x12\x37\n\x11\x63omplete_handover\x18\x07 \x01(\x0b\x32\x1a.varve.v1.CompleteHandoverH\x00\x12\x14\n\nget_report\x18\x08 \x01(\x08H\x00\x12+\n\x0bmove_shards\x18\t \x01(\x0b\x32\x14.varve.v1.MoveShardsH\x00\x42\x0b\n\toperation\"\xaa\x01\n\x0cPeerResponse\x12\x16\n\x0ewrong_receiver\x18\x01 \x01(\x08\x12\x10\n\x08\x61\x63\x63\x65pted\x18\x02 \x01(\x08\x12&\n\x07\x65ntries\x18\x03 \x01(\x0b\x32\x15.varve.v1.ViewEntries\x12\x14\n\x0cready_shards\x18\x05 \x03(\r\x12$\n\x06report\x18\x06 \x01(\x0b\x32\x14.varve.v1.NodeReportJ\x04\x08\x04\x10\x05J\x06\x08\x82\x01\x10\x83\x01\"\xba\x01\n\nNodeReport\x12\x16\n\x0ethread_wait_us\x18\x01 \x01(\r\x12\x16\n\x0estore_write_ms\x18\x02 \x01(\r\x12\x0f\n\x07writing\x18\x03 \x01(\x08\x12\x1b\n\x13\x65xcess_log_stall_ms\x18\x04 \x01(\r\x12\x0c\n\x04warm\x18\x05 \x01(\x08\x12\x0e\n\x06slowed\x18\x06 \x01(\x08\x12\x17\n\x0eunreadable_key\x18\xdc\x01 \x01(\t\x12\x17\n\x0eunwritable_key\x18\xd4\x02 \x01(\t\"F\n\nMoveShards\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x0e\n\x06shards\x18\x02 \x03(\r\"P\n\x05Probe\x12\x0f\n\x07hold_ms\x18\x01 \x01(\r\x12\x14\n\x0cview_digests\x18\x02 \x03(\x06\x12 \n\x06sender\x18\x03 \x01(\x0b\x32\x10.varve.v1.Member\"M\n\rIndirectProbe\x12(\n\x06target\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\"X\n\x0bViewEntries\x12!\n\x07members\x18\x01 \x03(\x0b\x32\x10.varve.v1.Member\x12&\n\x07leaders\x18\x02 \x03(\x0b\x32\x15.varve.v1.ShardLeader\"\xb0\x02\n\x06Member\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x13\n\x0bincarnation\x18\x02 \x01(\x04\x12%\n\x05state\x18\x03 \x01(\x0e\x32\x16.varve.v1.Member.State\x12(\n\x08\x63\x61pacity\x18\x04 \x01(\x0b\x32\x16.varve.v1.NodeCapacity\x12\x10\n\x08revision\x18\x05 \x01(\x04\x12\x0f\n\x07\x65victed\x18\x06 \x01(\x08\x12\x16\n\x0estore_impaired\x18\x07 \x01(\x08\x12\x1c\n\x13reports_store_fault\x18\x98\x02 \x01(\x08\"?\n\x05State\x12\n\n\x06\x41\x43TIVE\x10\x00\x12\x0c\n\x08\x44RAINING\x10\x01\x12\x0f\n\x0bUNREACHABLE\x10\x02\x12\x0b\n\x07REMOVED\x10\x03\")\n\x0cNodeCapacity\x12\x13\n\x0btarget_load\x18\x01 \x01(\rJ\x04\x08\x02\x10\x05\"\x87\x01\n\x0bShardLeader\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12&\n\x04node\x18\x03 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08revision\x18\x04 \x01(\x04\x12\x0c\n\x04load\x18\x05 \x01(\r\x12\x12\n\nstandby_id\x18\x06 \x01(\t\".\n\rStandbyUpdate\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x0e\n\x06update\x18\x02 \x01(\x0c\"\x94\x01\n\x0fPrepareHandover\x12\x0e\n\x06shards\x18\x04 \x03(\r\x12\x30\n\x06reason\x18\x05 \x01(\x0e\x32 .varve.v1.PrepareHandover.Reason\"3\n\x06Reason\x12\x0f\n\x0bREBALANCING\x10\x00\x12\x0c\n\x08SHUTDOWN\x10\x01\"\x04\x08\x02\x10\x02\"\x04\x08\x03\x10\x03J\x04\x08\x01\x10\x04J\x04\x08\x06\x10\x07\"\x99\x01\n\x10\x43ompleteHandover\x12\x38\n\x06shards\x18\x03 \x03(\x0b\x32(.varve.v1.CompleteHandover.ReleasedShard\x1a?\n\rReleasedShard\x12\r\n\x05shard\x18\x01 \x01(\r\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x10\n\x08\x65nd_slot\x18\x03 \x01(\x04J\x04\x08\x01\x10\x02J\x04\x08\x02\x10\x03\"e\n\nNodeRecord\x12&\n\x04node\x18\x01 \x01(\x0b\x32\x18.varve.v1.NodeDescriptor\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x1d\n\x15heartbeat_interval_ms\x18\x03 \x01(\rB#\n\x14io.varve.protocol.v1B\tPeerProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -36,35 +36,35 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_PEERREQUEST']._serialized_start=58
   _globals['_PEERREQUEST']._serialized_end=481
   _globals['_PEERRESPONSE']._serialized_start=484
-  _globals['_PEERRESPONSE']._serialized_end=672
-  _globals['_NODEREPORT']._serialized_start=675
-  _globals['_NODEREPORT']._serialized_end=861
-  _globals['_MOVESHARDS']._serialized_start=863
-  _globals['_MOVESHARDS']._serialized_end=933
-  _globals['_PROBE']._serialized_start=935
-  _globals['_PROBE']._serialized_end=1015
-  _globals['_INDIRECTPROBE']._serialized_start=1017
-  _globals['_INDIRECTPROBE']._serialized_end=1094
-  _globals['_VIEWENTRIES']._serialized_start=1096
-  _globals['_VIEWENTRIES']._serialized_end=1184
-  _globals['_MEMBER']._serialized_start=1187
-  _globals['_MEMBER']._serialized_end=1491
-  _globals['_MEMBER_STATE']._serialized_start=1428
-  _globals['_MEMBER_STATE']._serialized_end=1491
-  _globals['_NODECAPACITY']._serialized_start=1493
-  _globals['_NODECAPACITY']._serialized_end=1534
-  _globals['_SHARDLEADER']._serialized_start=1537
-  _globals['_SHARDLEADER']._serialized_end=1672
-  _globals['_STANDBYUPDATE']._serialized_start=1674
-  _globals['_STANDBYUPDATE']._serialized_end=1720
-  _globals['_PREPAREHANDOVER']._serialized_start=1723
-  _globals['_PREPAREHANDOVER']._serialized_end=1871
-  _globals['_PREPAREHANDOVER_REASON']._serialized_start=1808
-  _globals['_PREPAREHANDOVER_REASON']._serialized_end=1859
-  _globals['_COMPLETEHANDOVER']._serialized_start=1874
-  _globals['_COMPLETEHANDOVER']._serialized_end=2027
-  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_start=1952
-  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_end=2015
-  _globals['_NODERECORD']._serialized_start=2029
-  _globals['_NODERECORD']._serialized_end=2130
+  _globals['_PEERRESPONSE']._serialized_end=654
+  _globals['_NODEREPORT']._serialized_start=657
+  _globals['_NODEREPORT']._serialized_end=843
+  _globals['_MOVESHARDS']._serialized_start=845
+  _globals['_MOVESHARDS']._serialized_end=915
+  _globals['_PROBE']._serialized_start=917
+  _globals['_PROBE']._serialized_end=997
+  _globals['_INDIRECTPROBE']._serialized_start=999
+  _globals['_INDIRECTPROBE']._serialized_end=1076
+  _globals['_VIEWENTRIES']._serialized_start=1078
+  _globals['_VIEWENTRIES']._serialized_end=1166
+  _globals['_MEMBER']._serialized_start=1169
+  _globals['_MEMBER']._serialized_end=1473
+  _globals['_MEMBER_STATE']._serialized_start=1410
+  _globals['_MEMBER_STATE']._serialized_end=1473
+  _globals['_NODECAPACITY']._serialized_start=1475
+  _globals['_NODECAPACITY']._serialized_end=1516
+  _globals['_SHARDLEADER']._serialized_start=1519
+  _globals['_SHARDLEADER']._serialized_end=1654
+  _globals['_STANDBYUPDATE']._serialized_start=1656
+  _globals['_STANDBYUPDATE']._serialized_end=1702
+  _globals['_PREPAREHANDOVER']._serialized_start=1705
+  _globals['_PREPAREHANDOVER']._serialized_end=1853
+  _globals['_PREPAREHANDOVER_REASON']._serialized_start=1790
+  _globals['_PREPAREHANDOVER_REASON']._serialized_end=1841
+  _globals['_COMPLETEHANDOVER']._serialized_start=1856
+  _globals['_COMPLETEHANDOVER']._serialized_end=2009
+  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_start=1934
+  _globals['_COMPLETEHANDOVER_RELEASEDSHARD']._serialized_end=1997
+  _globals['_NODERECORD']._serialized_start=2011
+  _globals['_NODERECORD']._serialized_end=2112
 # @@protoc_insertion_point(module_scope)

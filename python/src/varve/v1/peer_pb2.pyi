@@ -32,20 +32,18 @@ class PeerRequest(_message.Message):
     def __init__(self, receiver_id: _Optional[str] = ..., sender_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ..., get_report: bool = ..., move_shards: _Optional[_Union[MoveShards, _Mapping]] = ...) -> None: ...
 
 class PeerResponse(_message.Message):
-    __slots__ = ("wrong_receiver", "accepted", "entries", "ready_shards", "report", "sender_verified")
+    __slots__ = ("wrong_receiver", "accepted", "entries", "ready_shards", "report")
     WRONG_RECEIVER_FIELD_NUMBER: _ClassVar[int]
     ACCEPTED_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     READY_SHARDS_FIELD_NUMBER: _ClassVar[int]
     REPORT_FIELD_NUMBER: _ClassVar[int]
-    SENDER_VERIFIED_FIELD_NUMBER: _ClassVar[int]
     wrong_receiver: bool
     accepted: bool
     entries: ViewEntries
     ready_shards: _containers.RepeatedScalarFieldContainer[int]
     report: NodeReport
-    sender_verified: bool
-    def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ..., report: _Optional[_Union[NodeReport, _Mapping]] = ..., sender_verified: bool = ...) -> None: ...
+    def __init__(self, wrong_receiver: bool = ..., accepted: bool = ..., entries: _Optional[_Union[ViewEntries, _Mapping]] = ..., ready_shards: _Optional[_Iterable[int]] = ..., report: _Optional[_Union[NodeReport, _Mapping]] = ...) -> None: ...
 
 class NodeReport(_message.Message):
     __slots__ = ("thread_wait_us", "store_write_ms", "writing", "excess_log_stall_ms", "warm", "slowed", "unreadable_key", "unwritable_key")

@@ -93,14 +93,14 @@ class StoredFormatTest {
     void newerFormatIsRefused() throws IOException {
         byte[] cluster = Files.readAllBytes(storeDirectory.resolve("cluster"));
         // The version precedes the 4-byte magic number and the adapter's 16-byte token.
-        cluster[cluster.length - 21] = 3;
+        cluster[cluster.length - 21] = 4;
         Files.write(storeDirectory.resolve("cluster"), cluster);
 
         CommandResult result =
                 CommandResult.runCommand(List.of("node", "--listen=127.0.0.1:0"), "--store", storeDirectory.toUri());
 
         assertThat(result.assertExitCode(1).stderr())
-                .contains("has format version 3, but this release reads only format versions 1 to 2");
+                .contains("has format version 4, but this release reads only format versions 1 to 3");
     }
 
     private String commitText(List<String> cluster, String text, String option) throws IOException {

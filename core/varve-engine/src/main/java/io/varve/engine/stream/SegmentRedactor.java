@@ -93,7 +93,7 @@ final class SegmentRedactor {
                                 .toList())));
     }
 
-    /** Beside release 0.3.0 the record's durable slot does not advance, so the last segment's declaration counts too (S14). */
+    /** The record of a stream of release 0.3.0 has no durable slot, so the last segment's declaration counts too (S14). */
     private static CompletableFuture<Long> findDurableSlot(SlotListing listing, StreamRecord record, long lastSlot) {
         long recordedSlot = record.hasEnded() ? record.endSlot() : record.durableSlot();
         if (record.hasEnded() || recordedSlot > lastSlot) {

@@ -3,6 +3,7 @@ package io.varve.server.membership;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.ProtocolVersion;
 import io.varve.protocol.v1.NodeRecord;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,12 +15,16 @@ public final class NodeRecords {
 
     private NodeRecords() {}
 
-    /** The result is empty if {@code store} has no record of {@code nodeId}, which may be any string. */
+    /**
+     * The result is empty if {@code store} has no record of {@code nodeId}, which may be any string. A node of another protocol
+     * version can be no peer, so its record counts as absent.
+     */
     public static CompletableFuture<Optional<NodeRecord>> readRecord(StoreClient store, String nodeId) {
         if (!NODE_ID.matcher(nodeId).matches()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return store.readFooter(Heartbeat.KEY_PREFIX + nodeId, Heartbeat.RECORD_SUFFIX_BYTES, Priority.FOREGROUND)
-                .thenApply(stored -> stored.map(footer -> footer.parse(ObjectType.NODE, NodeRecord.parser())));
+                .thenApply(stored -> stored.map(footer -> footer.parse(ObjectType.NODE, NodeRecord.parser()))
+                        .filter(record -> record.getNode().getProtocolVersion() == ProtocolVersion.CURRENT));
     }
 }

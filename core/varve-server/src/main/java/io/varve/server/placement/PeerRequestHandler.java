@@ -29,8 +29,8 @@ record PeerRequestHandler(
     /** Answers another node. Throws {@link IllegalArgumentException} if {@code request} is malformed. */
     CompletableFuture<Response> handlePeerRequest(PeerRequest request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        Consumer<PeerResponse.Builder> responder = result -> response.complete(
-                Response.newBuilder().setPeer(result.setSenderVerified(true)).build());
+        Consumer<PeerResponse.Builder> responder = result ->
+                response.complete(Response.newBuilder().setPeer(result).build());
         dispatchPeerRequest(request, responder);
         return response;
     }

@@ -1,27 +1,16 @@
 package io.varve.tools.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.net.HostAndPort;
 import io.varve.client.CommitResult;
-import io.varve.client.Database;
 import io.varve.client.VarveClient;
-import io.varve.engine.format.StreamFooter;
-import io.varve.engine.store.ObjectFormat;
-import io.varve.engine.stream.StreamLayout;
-import io.varve.engine.stream.StreamRecord;
 import io.varve.localcluster.Polling;
 import io.varve.localcluster.Ports;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
-import io.varve.storage.ByteRange;
-import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
-import io.varve.storage.StoredObject;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -33,9 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +35,7 @@ class UpgradeTest {
     private static final String DATABASE = "acme";
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     void resumedNodeOfEarlierReleaseAcknowledgesNothingFalse(
             String release, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
@@ -62,12 +49,6 @@ class UpgradeTest {
                         .build();
                 ObjectStore store = ObjectStores.open(storeUri)) {
             oldClient.createDatabase(DATABASE);
-            if (release.equals("0.1.0")) {
-                assertThatThrownBy(() ->
-                                oldClient.getDatabase(DATABASE).getSnapshot().getOffset("orders"))
-                        .hasMessageContaining(
-                                "of release 0.2.0 or earlier lacks the operation 'list_offsets', which a caller of release");
-            }
             CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
                 while (!isStopped.get()) {
                     results.add(commitBlock(oldClient));
@@ -100,58 +81,6 @@ class UpgradeTest {
             isStopped.set(true);
             oldNode.destroyForcibly().waitFor();
         }
-    }
-
-    @Test
-    void streamRecordChangesOnlyWithItsTrimPositionBesideOldNode(
-            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-        URI storeUri = Files.createDirectory(directory.resolve("store")).toUri();
-        String oldAddress = "127.0.0.1:" + Ports.allocatePorts(1);
-        Process oldNode = startOldNode("0.3.0", storeUri, oldAddress, directory);
-        try (VarveClient client = VarveClient.builder()
-                        .endpoints(oldAddress)
-                        .connectTimeout(TIMEOUT)
-                        .build();
-                ObjectStore store = ObjectStores.open(storeUri)) {
-            List<Database> databases = IntStream.range(0, 8)
-                    .mapToObj(index -> client.getDatabase(DATABASE + index))
-                    .toList();
-            databases.forEach(database -> client.createDatabase(database.getName()));
-            try (NodeServer node =
-                    NodeServer.start(store, HostAndPort.fromParts("127.0.0.1", 0), null, NodeOptions.DEFAULT)) {
-                Polling.waitUntil(
-                        "a shard on the new node",
-                        TIMEOUT,
-                        () -> client.getClusterStatus().shards().stream()
-                                .anyMatch(shard -> node.getAddress().equals(shard.leaderAddress())));
-                SetMultimap<String, StreamFooter> recordsByTrimSlot = HashMultimap.create();
-                for (int round = 0; round < 20; round++) {
-                    databases.forEach(database -> database.newCommit()
-                            .addBlock("events", new byte[100])
-                            .commit());
-                    for (ListPage.Entry entry :
-                            store.list(StreamLayout.RECORD_PREFIX, null).join().entries()) {
-                        if (StreamLayout.parseRecordKey(entry.key()).isPresent()) {
-                            StreamFooter record = readStreamRecord(store, entry.key());
-                            recordsByTrimSlot.put(
-                                    entry.key() + " " + record.getTrimSlot() + " " + record.hasEndSlot(), record);
-                        }
-                    }
-                    Thread.sleep(20);
-                }
-
-                assertThat(recordsByTrimSlot.asMap().values())
-                        .hasSizeGreaterThan(1)
-                        .allSatisfy(records -> assertThat(records).hasSize(1));
-            }
-        } finally {
-            oldNode.destroyForcibly().waitFor();
-        }
-    }
-
-    private static StreamFooter readStreamRecord(ObjectStore store, String key) {
-        StoredObject object = store.get(key, ByteRange.all()).join().orElseThrow();
-        return StreamRecord.parseFooter(ObjectFormat.detectFormat(key, object).decodeFooter(key, object));
     }
 
     private static Process startOldNode(String release, URI storeUri, String address, Path directory)
