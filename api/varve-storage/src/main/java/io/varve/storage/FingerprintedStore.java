@@ -6,6 +6,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** An adapter that can tell its store from a copy of all its objects. */
 public interface FingerprintedStore {
+    /** The object whose fingerprint identifies a cluster's store. It is written once. */
+    String FINGERPRINT_KEY = "locations/fingerprint";
+
     /**
      * Returns metadata that the store assigned, and that a tool cannot set when it copies objects or files. It is constant while the
      * object {@code key}, which must exist, is not written. It is empty if the store has none.

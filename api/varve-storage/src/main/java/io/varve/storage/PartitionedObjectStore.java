@@ -26,8 +26,11 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
     /** Only a node writes these keys. */
     private static final String NODE_PREFIX = "nodes/";
 
-    /** A single server has no marker, so this immutable object identifies it. */
+    /** A single server has no marker, so the id in this object identifies it. Its token and its other bytes can change. */
     private static final String CLUSTER_KEY = "cluster";
+
+    /** The id is in the trailer of every object of the engine, this far from the end. */
+    private static final int ID_END_OFFSET = 16;
 
     private static final long MARKER_DELETION_TIMEOUT_MILLIS = 500;
 
@@ -35,7 +38,7 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
 
     private final List<ObjectStore> servers;
     private final List<ObjectStore> partitions;
-    private final AtomicReference<@Nullable String> clusterToken = new AtomicReference<>();
+    private final AtomicReference<@Nullable ByteBuffer> clusterId = new AtomicReference<>();
     private final Precondition verification;
     private final Precondition marking;
     private final List<ServerMarker> serverMarkers;
@@ -57,7 +60,7 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
             verification = new Precondition(() -> checkNotPartition(server));
             marking = verification;
             finalMarking = CompletableFuture::allOf;
-            check = index -> checkClusterObject(server, clusterToken.get());
+            check = index -> checkClusterObject(server, clusterId.get());
         } else {
             PartitionLayout layout = new PartitionLayout(servers);
             Precondition comparison = new Precondition(() -> MarkerComparison.compareServers(servers, layout));
@@ -116,14 +119,19 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
         return CompletableFuture.allOf(serverMarkers.stream().map(operation).toArray(CompletableFuture<?>[]::new));
     }
 
-    private static CompletableFuture<Void> checkClusterObject(ObjectStore server, @Nullable String expected) {
+    private static CompletableFuture<Void> checkClusterObject(ObjectStore server, @Nullable ByteBuffer expected) {
         return expected == null
                 ? CompletableFuture.allOf()
                 : server.get(CLUSTER_KEY, ByteRange.all()).thenAccept(stored -> {
-                    if (stored.isEmpty() || !stored.get().token().equals(expected)) {
+                    if (stored.isEmpty() || !extractId(stored.get()).equals(expected)) {
                         throw new VerifiedServer.ReplacedServerException(CLUSTER_KEY);
                     }
                 });
+    }
+
+    private static ByteBuffer extractId(StoredObject object) {
+        ByteBuffer bytes = object.bytes();
+        return bytes.remaining() < ID_END_OFFSET ? bytes : bytes.slice(bytes.limit() - ID_END_OFFSET, Long.BYTES);
     }
 
     /** Fails with {@link StorageException} if {@code store} is one server of a partitioned store, or cannot be read. */
@@ -170,7 +178,7 @@ public final class PartitionedObjectStore implements InspectableStore, Fingerpri
                 verification.runRequest(key, () -> getPartition(key).get(key, range));
         return key.equals(CLUSTER_KEY) && range instanceof ByteRange.All
                 ? result.thenApply(stored -> {
-                    stored.ifPresent(object -> clusterToken.compareAndSet(null, object.token()));
+                    stored.ifPresent(object -> clusterId.compareAndSet(null, extractId(object)));
                     return stored;
                 })
                 : result;

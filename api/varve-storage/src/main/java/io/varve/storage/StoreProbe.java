@@ -2,16 +2,19 @@ package io.varve.storage;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The start-up check that a store enforces both write conditions, also in races, and permits listing and deleting. */
+/** The start-up check that a store enforces both write conditions, also in races, and that its listings and deletions have their effect. */
 public final class StoreProbe {
     private static final int MAX_ATTEMPTS = 3;
     private static final int RACE_COUNT = 4;
@@ -20,8 +23,8 @@ public final class StoreProbe {
     private StoreProbe() {}
 
     /**
-     * Probes a few random keys under {@code keyPrefix} in each partition and deletes them, in five round trips. The future fails with {@link
-     * ConditionNotEnforcedException} if the store ignores a condition, and with {@link StorageException} if the probe
+     * Probes a few random keys under {@code keyPrefix} in each partition and deletes them, in eight round trips. The future fails with {@link
+     * ConditionNotEnforcedException} if the store ignores a condition or a deletion or omits a key from a listing, and with {@link StorageException} if the probe
      * was inconclusive and may be retried.
      */
     public static CompletableFuture<Void> verifyConditions(
@@ -29,19 +32,27 @@ public final class StoreProbe {
         String baseKey = keyPrefix + HexFormat.of().toHexDigits(random.nextLong());
         List<String> keys = new ArrayList<>();
         List<CompletableFuture<?>> steps = new ArrayList<>();
+        List<String> sequenceKeys = new ArrayList<>();
+        List<CompletableFuture<Void>> sequences = new ArrayList<>();
         int partitionCount = PartitionedObjectStore.countPartitions(store);
         for (int index = 0; index < partitionCount; index++) {
             List<String> partitionKeys = selectKeys(baseKey, index, partitionCount);
             keys.addAll(partitionKeys);
             partitionKeys.stream().skip(1).forEach(key -> steps.add(verifyRaces(store, key)));
-            steps.add(verifySequence(store, partitionKeys.get(0)));
+            sequenceKeys.add(partitionKeys.get(0));
+            sequences.add(verifySequence(store, partitionKeys.get(0)));
         }
+        steps.addAll(sequences);
         String directory = keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1);
-        steps.add(retryRequest(() -> store.list(directory, null), MAX_ATTEMPTS));
-        CompletableFuture<Void> deletion = awaitAll(steps)
-                .thenCompose(ignored ->
-                        retryRequest(() -> store.delete(keys).thenAccept(DeleteResult::checkConfirmed), MAX_ATTEMPTS));
+        steps.add(CompletableFuture.allOf(sequences.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(ignored -> verifyListing(store, directory, null, new HashSet<>(sequenceKeys))));
+        CompletableFuture<Void> deletion = awaitAll(steps).thenCompose(ignored -> deleteKeys(store, keys));
         steps.add(deletion);
+        for (int index = 0; index < partitionCount; index++) {
+            String key = sequenceKeys.get(index);
+            steps.add(CompletableFuture.allOf(sequences.get(index), deletion)
+                    .thenCompose(ignored -> verifyDeletion(store, key, MAX_ATTEMPTS)));
+        }
         // Violations are reported first, so an inconclusive step never hides one.
         CompletableFuture<Void> outcome = awaitAll(steps);
         for (CompletableFuture<?> step : steps) {
@@ -99,6 +110,43 @@ public final class StoreProbe {
                 throw createInconclusiveError("compareAndSwap", key, swapResult);
             }
         });
+    }
+
+    /** Sweeps, erasures and takeovers take the absence of a key from a listing as proof. */
+    private static CompletableFuture<Void> verifyListing(
+            ObjectStore store, String directory, @Nullable String continuation, Set<String> unlistedKeys) {
+        return retryRequest(() -> store.list(directory, continuation), MAX_ATTEMPTS)
+                .thenCompose(page -> {
+                    page.entries().forEach(entry -> unlistedKeys.remove(entry.key()));
+                    if (unlistedKeys.isEmpty()) {
+                        return CompletableFuture.allOf();
+                    }
+                    if (page.continuation() == null) {
+                        throw new ConditionNotEnforcedException(
+                                "The store's listings are incomplete: that of '%s' omits the keys %s, whose writes it has confirmed"
+                                        .formatted(directory, unlistedKeys));
+                    }
+                    return verifyListing(store, directory, page.continuation(), unlistedKeys);
+                });
+    }
+
+    /** Deletes {@code key} again before it fails, because a duplicate of its creation can land late (R1). */
+    private static CompletableFuture<Void> verifyDeletion(ObjectStore store, String key, int attemptCount) {
+        return retryRequest(() -> store.get(key, ByteRange.all()), MAX_ATTEMPTS).thenCompose(stored -> {
+            if (stored.isEmpty()) {
+                return CompletableFuture.allOf();
+            }
+            if (attemptCount == 1) {
+                throw new ConditionNotEnforcedException(
+                        "The store ignores deletions: it returned the key %s after it had confirmed its deletion %d times"
+                                .formatted(key, MAX_ATTEMPTS));
+            }
+            return deleteKeys(store, List.of(key)).thenCompose(ignored -> verifyDeletion(store, key, attemptCount - 1));
+        });
+    }
+
+    private static CompletableFuture<Void> deleteKeys(ObjectStore store, List<String> keys) {
+        return retryRequest(() -> store.delete(keys).thenAccept(DeleteResult::checkConfirmed), MAX_ATTEMPTS);
     }
 
     /** Detects a store that tests a condition and then writes without a lock. It fails only on proof: two winners. */

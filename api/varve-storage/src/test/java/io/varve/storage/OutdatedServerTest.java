@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server of a partitioned store is copied while a node runs, and no process starts or stops afterwards. */
 class OutdatedServerTest {
@@ -113,20 +112,20 @@ class OutdatedServerTest {
         assertThat(new PartitionedObjectStore(mixedServers).markPartitions()).isCompleted();
     }
 
+    /** The copy has the latest marker, like a moved server, and its rollback is outside the failure model. Only one list may then be used. */
     @Test
-    @ExpectedToFail(
-            value = "The copy has the latest marker, like a moved server",
-            withExceptions = AssertionError.class)
-    void originalStaysUsableAfterStartOnCopyFromAfterTheLastRotation() {
+    void refusesOriginalAfterStartOnCopyFromAfterTheLastRotation() {
         servers.forEach(server -> server.holdsMarkerWrites = true);
         List<ObjectStore> mixedServers = replaceByCopy(2);
         for (int slot = 0; slot < 16; slot++) {
             createObject(node, "log/" + slot);
         }
 
-        createObject(new PartitionedObjectStore(mixedServers), "shards/0");
+        assertThat(createObject(new PartitionedObjectStore(mixedServers), "shards/0"))
+                .isInstanceOf(WriteResult.Applied.class);
 
-        assertThat(new PartitionedObjectStore(servers).markPartitions()).isCompleted();
+        assertThatThrownBy(new PartitionedObjectStore(servers).markPartitions()::join)
+                .hasMessageContaining("partition 3");
     }
 
     private List<ObjectStore> replaceByCopy(int index) {

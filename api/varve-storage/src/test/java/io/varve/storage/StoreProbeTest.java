@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreProbeTest {
@@ -44,6 +46,53 @@ class StoreProbeTest {
                                 StoreProbe.verifyConditions(store, "probe/", new Random(1))::join)
                         .hasCauseInstanceOf(ConditionNotEnforcedException.class)
                         .hasMessageContainingAll(operation, "concurrent"));
+    }
+
+    @Test
+    void rejectsAStoreWhoseListingOmitsAKey() {
+        ObjectStore store = new DefectiveStore() {
+            @Override
+            public CompletableFuture<ListPage> list(String prefix, @Nullable String continuation) {
+                return memory.list(prefix, continuation)
+                        .thenApply(page ->
+                                new ListPage(page.entries().stream().skip(1).toList(), null));
+            }
+        };
+        assertThatThrownBy(runProbe(store)::join)
+                .hasCauseInstanceOf(ConditionNotEnforcedException.class)
+                .hasMessageContaining("listings are incomplete");
+    }
+
+    @Test
+    void findsItsKeysOnALaterPage() {
+        ObjectStore store = new MemoryObjectStore();
+        for (int index = 0; index < 2500; index++) {
+            store.putIfAbsent("probe/0" + index, ByteBuffer.allocate(1)).join();
+        }
+        assertThat(StoreProbe.verifyConditions(store, "probe/", new Random(1))).isCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void rejectsAStoreOnlyIfItIgnoresEveryDeletion(int ignoredCount, boolean isAccepted) {
+        ObjectStore store = new DefectiveStore() {
+            private int deletionCount;
+
+            @Override
+            public CompletableFuture<DeleteResult> delete(List<String> keys) {
+                return deletionCount++ < ignoredCount
+                        ? CompletableFuture.completedFuture(new DeleteResult(Map.of()))
+                        : memory.delete(keys);
+            }
+        };
+        CompletableFuture<Void> result = StoreProbe.verifyConditions(store, "probe/", new Random(1));
+        if (isAccepted) {
+            assertThat(result).isCompleted();
+        } else {
+            assertThatThrownBy(result::join)
+                    .hasCauseInstanceOf(ConditionNotEnforcedException.class)
+                    .hasMessageContaining("ignores deletions");
+        }
     }
 
     @Test

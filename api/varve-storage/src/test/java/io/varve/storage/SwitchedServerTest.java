@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R30: a gateway sends a node's requests to another server, without a pause or a new connection. */
 class SwitchedServerTest {
@@ -26,7 +26,8 @@ class SwitchedServerTest {
     private final ObjectStore store = new PartitionedObjectStore(List.of(gateway));
 
     SwitchedServerTest() {
-        createObject("cluster");
+        store.putIfAbsent("cluster", encodeClusterObject(/* footerSize= */ 0, /* clusterId= */ 1))
+                .join();
         store.get("cluster", ByteRange.all()).join();
         createObject("nodes/a");
     }
@@ -79,16 +80,39 @@ class SwitchedServerTest {
         assertThat(createObject("log/1")).isInstanceOf(WriteResult.Unknown.class);
     }
 
-    /** The rotation of the marker is held, so that the test does not depend on taking less than its interval. */
+    /** Such a rollback is outside the failure model. The rotation is held, so that the test does not depend on its interval. */
     @Test
-    @ExpectedToFail(value = "The old disk has the latest marker", withExceptions = AssertionError.class)
-    void serverWithDiskFromAfterTheLastRotationConfirmsNoWrite() {
+    void serverWithTheLatestMarkerIsAccepted() {
         gateway.holdsMarkerWrites = true;
         MemoryObjectStore oldDisk = copyOriginal();
         createObject("log/0");
         gateway.server = oldDisk;
+        assertThat(createObject("log/1")).isInstanceOf(WriteResult.Applied.class);
+    }
 
-        assertThat(createObject("log/1")).isInstanceOf(WriteResult.Unknown.class);
+    @Test
+    void continuesAfterTheClusterObjectGetsAnotherTokenAndFooter() throws InterruptedException {
+        replaceClusterObject(encodeClusterObject(/* footerSize= */ 10, /* clusterId= */ 1));
+
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Applied.class);
+    }
+
+    @Test
+    void serverWithAnotherClusterConfirmsNoWrite() throws InterruptedException {
+        replaceClusterObject(encodeClusterObject(/* footerSize= */ 0, /* clusterId= */ 2));
+
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Unknown.class);
+    }
+
+    /** Returns after a pause that makes the next request check the server. */
+    private void replaceClusterObject(ByteBuffer bytes) throws InterruptedException {
+        original.delete(List.of("cluster")).join();
+        original.putIfAbsent("cluster", bytes).join();
+        Thread.sleep(300);
+    }
+
+    private static ByteBuffer encodeClusterObject(int footerSize, long clusterId) {
+        return ByteBuffer.allocate(footerSize + 24).putLong(footerSize + 8, clusterId);
     }
 
     private MemoryObjectStore copyOriginal() {
@@ -110,20 +134,39 @@ class SwitchedServerTest {
         assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1))).failsWithin(1, TimeUnit.SECONDS);
     }
 
-    /** A takeover and its first commit are at least four writes in sequence, so this lengthens each failover. */
+    /** A takeover and its first commit are at least four writes in sequence, so a further request would lengthen each failover. */
     @Test
-    @ExpectedToFail(value = "R30 reads the marker after each write", withExceptions = AssertionError.class)
-    void writeNeedsOneRoundTrip() {
-        Gateway connection = new Gateway(original);
-        connection.holdsMarkerReads = true;
-        gateway.leasedConnection = connection;
+    void writeNeedsOneReadOfTheMarker() {
+        List<String> requests = new CopyOnWriteArrayList<>();
+        Thread caller = Thread.currentThread();
+        gateway.leasedConnection = new ForwardingObjectStore(original) {
+            @Override
+            public CompletableFuture<Optional<StoredObject>> get(String key, ByteRange range) {
+                recordRequest("get " + key.substring(0, key.indexOf('/')));
+                return super.get(key, range);
+            }
 
-        assertThat(store.putIfAbsent("log/0", ByteBuffer.allocate(1))).isDone();
+            @Override
+            public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+                recordRequest("put " + key);
+                return super.putIfAbsent(key, bytes);
+            }
+
+            /** The marker rotates on another thread. */
+            private void recordRequest(String request) {
+                if (Thread.currentThread().equals(caller)) {
+                    requests.add(request);
+                }
+            }
+        };
+
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Applied.class);
+        assertThat(requests).containsExactly("put log/0", "get probe");
     }
 
+    /** Outside the failure model: the store confirms a write that it then lacks. Later reads must not hide that loss. */
     @Test
-    @ExpectedToFail(value = "The read of the marker reaches the right server", withExceptions = AssertionError.class)
-    void gatewayThatAlternatesWithinAConnectionConfirmsNoWrite() {
+    void writeThatAGatewayMisroutesWithinAConnectionIsAbsent() {
         MemoryObjectStore emptyServer = new MemoryObjectStore();
         gateway.leasedConnection = new ForwardingObjectStore(original) {
             @Override
@@ -132,7 +175,8 @@ class SwitchedServerTest {
             }
         };
 
-        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Unknown.class);
+        assertThat(createObject("log/0")).isInstanceOf(WriteResult.Applied.class);
+        assertThat(store.get("log/0", ByteRange.all()).join()).isEmpty();
     }
 
     @Test

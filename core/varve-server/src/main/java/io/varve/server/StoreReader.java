@@ -174,7 +174,7 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
     }
 
     private String getClusterId() {
-        return HexFormat.of().toHexDigits(store.getFormat().clusterId());
+        return HexFormat.of().toHexDigits(store.getClusterId());
     }
 
     /** Lists the shards, without nodes or leaders. {@code recordSequence} is that of the node that the request names. */

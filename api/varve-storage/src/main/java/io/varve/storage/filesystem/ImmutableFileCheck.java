@@ -5,21 +5,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects that a file which no process of Varve writes twice was removed or written again, as by a restore of its directory. The
- * change time is left out, because {@code chmod} and a new hard link set it too. Thread-safe.
+ * Detects that a file which no process of Varve writes twice was removed or replaced, as by a restore of its directory. Its
+ * times are left out, because they also change while the store stays intact. Thread-safe.
  */
 final class ImmutableFileCheck {
-    /** Whole seconds, because a tool that sets the access time may round the modification time. */
-    private record Stamp(Object inode, long modifiedSeconds) {}
-
     private final Path file;
 
     /** Null until the file is found. */
-    private @Nullable Stamp firstStamp;
+    private @Nullable Object firstInode;
 
     /** While the file is open, no new one can get its inode number. */
     private @Nullable FileChannel channel;
@@ -29,19 +25,19 @@ final class ImmutableFileCheck {
     }
 
     synchronized void verifyFile() throws IOException {
-        Stamp stamp = readStamp();
-        if (firstStamp != null && !firstStamp.equals(stamp)) {
+        Object inode = readInode();
+        if (firstInode != null && !firstInode.equals(inode)) {
             throw new IOException(
-                    "'" + file + "' was removed or changed, so its directory may be an old copy; restart the process");
+                    "'" + file + "' was removed or replaced, so its directory may be an old copy; restart the process");
         }
-        if (stamp != null && firstStamp == null) {
+        if (inode != null && firstInode == null) {
             channel = FileChannel.open(file);
         }
-        firstStamp = stamp;
+        firstInode = inode;
     }
 
     synchronized void forgetFile() throws IOException {
-        firstStamp = null;
+        firstInode = null;
         closeFile();
     }
 
@@ -51,11 +47,9 @@ final class ImmutableFileCheck {
         }
     }
 
-    private @Nullable Stamp readStamp() throws IOException {
+    private @Nullable Object readInode() throws IOException {
         try {
-            return new Stamp(
-                    Files.getAttribute(file, "unix:ino"),
-                    Files.getLastModifiedTime(file).to(TimeUnit.SECONDS));
+            return Files.getAttribute(file, "unix:ino");
         } catch (NoSuchFileException e) {
             return null;
         }

@@ -1,5 +1,6 @@
 package io.varve.storage.filesystem;
 
+import io.varve.storage.FingerprintedStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -30,8 +31,8 @@ final class RootIdentity {
     /** Distinguishes an old copy with the same inode number. */
     private final WriteCounter writeCounter;
 
-    /** Distinguishes a restore that leaves the dot files. Every copy of a cluster's store has this object. */
-    private final ImmutableFileCheck clusterCheck;
+    /** Distinguishes a restore that leaves the dot files. Every copy of a cluster's store has this object, and no process rewrites it. */
+    private final ImmutableFileCheck fingerprintCheck;
 
     /** Distinguishes a restore that deletes nothing. */
     private final RollbackCheck rollbackCheck;
@@ -55,7 +56,7 @@ final class RootIdentity {
         this.deviceReader = deviceReader;
         this.root = root;
         this.writeCounter = new WriteCounter(root);
-        this.clusterCheck = new ImmutableFileCheck(root.resolve("cluster"));
+        this.fingerprintCheck = new ImmutableFileCheck(root.resolve(FingerprintedStore.FINGERPRINT_KEY));
         this.rollbackCheck = new RollbackCheck(root);
     }
 
@@ -68,7 +69,7 @@ final class RootIdentity {
     }
 
     void closeFiles() throws IOException {
-        clusterCheck.closeFile();
+        fingerprintCheck.closeFile();
         rollbackCheck.closeFiles();
     }
 
@@ -81,7 +82,7 @@ final class RootIdentity {
             verifyProperty(inode, () -> Files.getAttribute(root, "unix:ino"));
             verifyProperty(id, () -> ByteBuffer.wrap(Files.readAllBytes(root.resolve(ID_FILE_NAME))));
             writeCounter.verifyCount();
-            clusterCheck.verifyFile();
+            fingerprintCheck.verifyFile();
             rollbackCheck.verifyVersions();
         } catch (IOException e) {
             // An absent volume leaves its mount point, and may return with data that an erasure awaits.
@@ -90,7 +91,7 @@ final class RootIdentity {
                 inode.set(null);
                 id.set(null);
                 writeCounter.resetCount();
-                clusterCheck.forgetFile();
+                fingerprintCheck.forgetFile();
                 rollbackCheck.forgetVersions();
             }
             throw e;

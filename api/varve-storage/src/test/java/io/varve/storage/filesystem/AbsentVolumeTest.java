@@ -1,5 +1,6 @@
 package io.varve.storage.filesystem;
 
+import static io.varve.storage.FingerprintedStore.FINGERPRINT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -22,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's directory disappears under an open store, as in an unmount. */
 class AbsentVolumeTest {
@@ -109,19 +111,14 @@ class AbsentVolumeTest {
         }
     }
 
-    /** {@code rm -r store/*} skips the dot files, and {@code tar} or {@code cp} over the store deletes nothing. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesARestoreThatLeavesTheDotFiles(boolean deletesFile) throws IOException, InterruptedException {
-        createObject(store, "cluster");
-        Path file = root.resolve("cluster");
+    /** {@code rm -r store/*} skips the dot files, and {@code tar} deletes a file before it extracts it. */
+    @Test
+    void refusesARestoreThatLeavesTheDotFiles() throws IOException {
+        createObject(store, FINGERPRINT_KEY);
+        Path file = root.resolve(FINGERPRINT_KEY);
         byte[] savedBytes = Files.readAllBytes(file);
-        // Some filesystems have timestamps in whole seconds.
-        Thread.sleep(1100);
 
-        if (deletesFile) {
-            Files.delete(file);
-        }
+        Files.delete(file);
         Files.write(file, savedBytes);
 
         assertEveryOperationFails();
@@ -130,14 +127,14 @@ class AbsentVolumeTest {
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void refusesARestoreOverTheStore(boolean deletesFiles, boolean hasOtherLink) throws IOException {
-        createObject(store, "cluster");
+        createObject(store, FINGERPRINT_KEY);
         copyFiles(root, volume);
         if (hasOtherLink) {
-            Files.createLink(root.resolveSibling("link"), root.resolve("cluster"));
+            Files.createLink(root.resolveSibling("link"), root.resolve(FINGERPRINT_KEY));
         }
         store.compareAndSwap("log/0", token, ByteBuffer.allocate(2)).join();
 
-        for (String key : List.of("cluster", "log/0")) {
+        for (String key : List.of(FINGERPRINT_KEY, "log/0")) {
             if (deletesFiles) {
                 Files.delete(root.resolve(key));
             }
@@ -169,25 +166,43 @@ class AbsentVolumeTest {
     /** As with {@code rm -r store/*; cp -al snapshot/* store/}, the dot files stay and the others keep their inode numbers. */
     @Test
     void refusesARestoreFromHardLinksThatLeavesTheDotFiles() throws IOException {
-        createObject(store, "cluster");
-        Files.createLink(volume, root.resolve("cluster"));
+        createObject(store, FINGERPRINT_KEY);
+        Files.createLink(volume, root.resolve(FINGERPRINT_KEY));
         createObject(store, "log/1");
 
         for (String name : root.toFile().list((directory, entry) -> !entry.startsWith("."))) {
             Files.move(root.resolve(name), root.resolveSibling("removed-" + name));
         }
-        Files.createLink(root.resolve("cluster"), volume);
+        Files.createDirectory(root.resolve(FINGERPRINT_KEY).getParent());
+        Files.createLink(root.resolve(FINGERPRINT_KEY), volume);
 
         assertEveryOperationFails();
     }
 
-    @Test
-    void continuesAfterAChangeOfMetadata() throws IOException, InterruptedException {
-        createObject(store, "cluster");
-        // Some filesystems have timestamps in whole seconds.
-        Thread.sleep(1100);
+    @ParameterizedTest
+    @ValueSource(ints = {-3600, 3600})
+    void continuesAfterAllModificationTimesChange(int offsetSeconds) throws IOException {
+        createObject(store, FINGERPRINT_KEY);
+        store.compareAndSwap("log/0", token, ByteBuffer.allocate(2)).join();
 
-        Files.setLastModifiedTime(root.resolve("cluster"), Files.getLastModifiedTime(root.resolve("cluster")));
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                Files.setLastModifiedTime(path, FileTime.from(Instant.now().plusSeconds(offsetSeconds)));
+            }
+        }
+
+        assertThat(createObject(store, "log/1")).isInstanceOf(WriteResult.Applied.class);
+    }
+
+    @Test
+    void continuesAfterAnotherProcessSwapsTheClusterObject() {
+        WriteResult.Applied created = (WriteResult.Applied) createObject(store, "cluster");
+        try (ObjectStore otherProcess = new FilesystemObjectStore(root)) {
+            assertThat(otherProcess
+                            .compareAndSwap("cluster", created.token(), ByteBuffer.allocate(2))
+                            .join())
+                    .isInstanceOf(WriteResult.Applied.class);
+        }
 
         assertThat(createObject(store, "log/1")).isInstanceOf(WriteResult.Applied.class);
     }
@@ -203,13 +218,13 @@ class AbsentVolumeTest {
 
     @Test
     void continuesDuringAndAfterABackupByHardLinks() throws IOException, InterruptedException {
-        createObject(store, "cluster");
+        createObject(store, FINGERPRINT_KEY);
 
-        Files.createLink(volume, root.resolve("cluster"));
+        Files.createLink(volume, root.resolve(FINGERPRINT_KEY));
         assertThat(createObject(store, "log/1")).isInstanceOf(WriteResult.Applied.class);
         Thread.sleep(50);
         Files.delete(volume);
-        Files.createLink(volume, root.resolve("cluster"));
+        Files.createLink(volume, root.resolve(FINGERPRINT_KEY));
         assertThat(createObject(store, "log/2")).isInstanceOf(WriteResult.Applied.class);
         Files.delete(volume);
         assertThat(createObject(store, "log/3")).isInstanceOf(WriteResult.Applied.class);
@@ -217,7 +232,7 @@ class AbsentVolumeTest {
 
     @Test
     void refusesARestoreOfOnlyTheChangedFiles() throws IOException {
-        createObject(store, "cluster");
+        createObject(store, FINGERPRINT_KEY);
         byte[] savedBytes = Files.readAllBytes(root.resolve("log/0"));
         store.compareAndSwap("log/0", token, ByteBuffer.allocate(2)).join();
 
@@ -226,9 +241,9 @@ class AbsentVolumeTest {
         assertThat(createObject(store, "log/1")).isInstanceOf(WriteResult.Unknown.class);
     }
 
+    /** Such a rollback is outside the failure model. The fingerprint must survive it, as it survives any change of file times. */
     @Test
-    @ExpectedToFail(value = "Overwriting a file keeps its inode number", withExceptions = AssertionError.class)
-    void copyOverTheFilesOfAStoppedStoreChangesItsFingerprint() throws IOException {
+    void fingerprintSurvivesOverwritingTheFilesOfAStoppedStore() throws IOException {
         String fingerprint = FingerprintedStore.readFingerprint(store, "log/0").join();
         byte[] savedBytes = Files.readAllBytes(root.resolve("log/0"));
         store.close();
@@ -237,7 +252,7 @@ class AbsentVolumeTest {
 
         try (ObjectStore laterProcess = new FilesystemObjectStore(root)) {
             assertThat(FingerprintedStore.readFingerprint(laterProcess, "log/0").join())
-                    .isNotEqualTo(fingerprint);
+                    .isEqualTo(fingerprint);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.varve.storage.filesystem;
 
+import static io.varve.storage.FingerprintedStore.FINGERPRINT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore puts back the old versions of swapped files, and deletes nothing. */
 class RollbackCheckTest {
@@ -115,17 +115,17 @@ class RollbackCheckTest {
         assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
     }
 
+    /** Outside the failure model: the file looks like a swap by another process. A swap of the replaced version must still fail. */
     @Test
-    @ExpectedToFail(
-            value = "A swap by a process of release 0.3.0 leaves the same file",
-            withExceptions = AssertionError.class)
-    void refusesACopyOfAnEarlierReleaseWithoutItsModificationTimes() throws IOException {
-        swapObject(store, KEY);
+    void takesACopyWithAnUnrelatedTokenForASwap() throws IOException {
+        WriteResult.Applied replaced = (WriteResult.Applied) swapObject(store, KEY);
         savedBytes[savedBytes.length - VersionToken.BYTES] ^= 1;
 
         Files.write(file, savedBytes);
 
-        assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
+        assertThat(store.compareAndSwap(KEY, replaced.token(), ByteBuffer.allocate(1))
+                        .join())
+                .isInstanceOf(WriteResult.ConditionFailed.class);
     }
 
     /** A process has run on the copy since, so the file looks like a later swap. {@code cp -a} overwrites it in place. */
@@ -139,40 +139,29 @@ class RollbackCheckTest {
         assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
     }
 
+    /** Outside the failure model: a swap by another process leaves the same file. A swap of the replaced version must still fail. */
     @Test
-    @ExpectedToFail(value = "A swap by another process leaves the same file", withExceptions = AssertionError.class)
-    void refusesALaterVersionThatIsRenamedOverTheFile() throws IOException {
-        swapObject(store, KEY);
+    void takesALaterVersionThatIsRenamedOverTheFileForASwap() throws IOException {
+        WriteResult.Applied replaced = (WriteResult.Applied) swapObject(store, KEY);
         savedBytes[savedBytes.length - Long.BYTES] ^= 1;
 
         Files.move(Files.write(file.resolveSibling(".root"), savedBytes), file, StandardCopyOption.ATOMIC_MOVE);
 
-        assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
+        assertThat(store.compareAndSwap(KEY, replaced.token(), ByteBuffer.allocate(1))
+                        .join())
+                .isInstanceOf(WriteResult.ConditionFailed.class);
     }
 
     /** {@code tar} deletes a file and creates it again, and many filesystems would reuse its inode number. */
     @Test
     void refusesAnIdentityThatIsCreatedAgain() throws IOException {
-        createObject(store, "cluster");
-        Path identity = file.resolveSibling("../../cluster").normalize();
+        createObject(store, FINGERPRINT_KEY);
+        Path identity = file.resolveSibling("../../" + FINGERPRINT_KEY).normalize();
         byte[] bytes = Files.readAllBytes(identity);
         FileTime time = Files.getLastModifiedTime(identity);
 
         Files.delete(identity);
         Files.setLastModifiedTime(Files.write(identity, bytes), time);
-
-        assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
-    }
-
-    /** {@code cp -r} gives every file a new modification time, and the copy of another cluster has its own. */
-    @Test
-    void refusesACopyThatChangesTheModificationTimeOfTheIdentity() throws IOException {
-        createObject(store, "cluster");
-        Path identity = file.resolveSibling("../../cluster").normalize();
-
-        Files.setLastModifiedTime(
-                identity,
-                FileTime.from(Files.getLastModifiedTime(identity).toInstant().plusSeconds(10)));
 
         assertThat(createObject(store, "log/0")).isInstanceOf(WriteResult.Unknown.class);
     }

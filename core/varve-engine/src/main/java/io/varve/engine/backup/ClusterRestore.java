@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.BackupFooter;
-import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.LogExtent;
 import io.varve.engine.format.RootFooter;
@@ -121,8 +120,7 @@ public final class ClusterRestore {
                         new ObjectContent(
                                 ObjectType.CLUSTER,
                                 ByteString.EMPTY,
-                                ClusterFooter.newBuilder()
-                                        .setShardCount(backup.getShardCount())
+                                ClusterIdentity.newFooter(transfer.destination().getFormat(), backup.getShardCount())
                                         .build()
                                         .toByteString())))
                 .thenCompose(ignored -> transfer.destination()

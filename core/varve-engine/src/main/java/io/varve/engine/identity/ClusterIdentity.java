@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.format.RootFooter;
+import io.varve.engine.format.StoreIdentity;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.CorruptObjectException;
@@ -26,15 +27,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The settings that are fixed when a store is initialized.
+ * One version of the object {@code cluster}, which holds the shard count and the {@link StoreIdentity}.
  *
- * @param creationTimeMillis zero if a restore or a release before 0.4.0 created the cluster
+ * @param token the store's version token of the object
  */
-public record ClusterIdentity(ObjectFormat format, int shardCount, long creationTimeMillis) {
+public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String token) {
     public static final int MAX_SHARD_COUNT = 4096;
 
     public static final String KEY = "cluster";
@@ -44,6 +46,48 @@ public record ClusterIdentity(ObjectFormat format, int shardCount, long creation
 
     /** The object that marks a store into which a cluster is being restored. */
     public static final String RESTORE_KEY = "restore";
+
+    public int shardCount() {
+        return footer.getShardCount();
+    }
+
+    /** Returns zero if a restore or a release before 0.4.0 created the cluster. */
+    public long creationTimeMillis() {
+        return footer.getCreationTimeMs();
+    }
+
+    /** Returns the id that nodes report. After a fork, it differs from the one in {@link #format}. */
+    public long clusterId() {
+        return footer.hasIdentity() ? footer.getIdentity().getClusterId() : format.clusterId();
+    }
+
+    /** Returns the footer of a new cluster, whose location its first node records. */
+    public static ClusterFooter.Builder newFooter(ObjectFormat format, int shardCount) {
+        return ClusterFooter.newBuilder()
+                .setShardCount(shardCount)
+                .setIdentity(StoreIdentity.newBuilder().setClusterId(format.clusterId()));
+    }
+
+    /**
+     * Replaces the footer with the result of {@code update}, unless that is unchanged, and returns the stored version. After a
+     * concurrent swap, {@code update} runs again. It must accept its own result, because a swap can apply unconfirmed.
+     */
+    public static CompletableFuture<ClusterIdentity> updateFooter(
+            StoreClient store, Function<ClusterFooter, CompletableFuture<ClusterFooter>> update) {
+        return readExisting(store)
+                .thenCompose(current -> update.apply(current.footer)
+                        .thenCompose(next -> next.equals(current.footer)
+                                ? CompletableFuture.completedFuture(current)
+                                : current.swapFooter(store, next)
+                                        .thenCompose(swapped -> swapped.map(CompletableFuture::completedFuture)
+                                                .orElseGet(() -> updateFooter(store, update)))));
+    }
+
+    private CompletableFuture<Optional<ClusterIdentity>> swapFooter(StoreClient store, ClusterFooter next) {
+        ByteBuffer object = format.encodeObject(KEY, ObjectType.CLUSTER, List.of(), next.toByteString());
+        return store.swapObject(KEY, token, object, Priority.FOREGROUND)
+                .thenApply(swapped -> swapped.map(newToken -> new ClusterIdentity(format, next, newToken)));
+    }
 
     /** Reads the identity. The result is empty if the store is not initialized. */
     public static CompletableFuture<Optional<ClusterIdentity>> read(ObjectStore store, Environment environment) {
@@ -145,8 +189,7 @@ public record ClusterIdentity(ObjectFormat format, int shardCount, long creation
 
     /** Roots are created first, so that a missing root in an initialized store is an error and not an empty shard. */
     private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount, long creationTimeMillis) {
-        ByteString footer = ClusterFooter.newBuilder()
-                .setShardCount(shardCount)
+        ByteString footer = newFooter(client.getFormat(), shardCount)
                 .setCreationTimeMs(creationTimeMillis)
                 .build()
                 .toByteString();
@@ -176,7 +219,7 @@ public record ClusterIdentity(ObjectFormat format, int shardCount, long creation
         if (!isValidShardCount(shardCount)) {
             throw new CorruptObjectException(KEY, "has the invalid shard count " + shardCount);
         }
-        return new ClusterIdentity(format, shardCount, footer.getCreationTimeMs());
+        return new ClusterIdentity(format, footer, object.token());
     }
 
     private static boolean isValidShardCount(int shardCount) {

@@ -123,6 +123,11 @@ public final class StoreClient implements AutoCloseable {
         return new StoreClient(zone.store, format, environment, eventLoop, zones, zone.writeFailures, zone, this);
     }
 
+    /** Returns the id that the cluster's nodes report. After a fork, it differs from the one in {@link #getFormat}. */
+    public long getClusterId() {
+        return format.clusterId();
+    }
+
     public ZoneOwnership getZoneOwnership() {
         return zones.ownership;
     }

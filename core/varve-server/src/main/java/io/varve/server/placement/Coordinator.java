@@ -104,8 +104,7 @@ public final class Coordinator {
         minLeaderCount = options.minLeaderCount();
         batchMillis = MIN_BATCH_MILLIS + shardCount / SHARDS_PER_BATCH_MILLI;
         statusHeader = ClusterDescriptor.newBuilder()
-                .setClusterId(
-                        HexFormat.of().toHexDigits(context.store().getFormat().clusterId()))
+                .setClusterId(HexFormat.of().toHexDigits(context.store().getClusterId()))
                 .setResponderId(nodeId)
                 .build();
         view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
