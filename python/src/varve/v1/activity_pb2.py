@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17varve/v1/activity.proto\x12\x08varve.v1\"T\n\x0e\x41\x63tivityFilter\x12\x11\n\tdatabases\x18\x01 \x03(\t\x12\x19\n\x11\x64\x61tabase_prefixes\x18\x02 \x03(\t\x12\x14\n\x0conly_samples\x18\x03 \x01(\x08\"\x85\x05\n\x0cNodeActivity\x12\x15\n\rfailed_checks\x18\x01 \x03(\t\x12)\n\x07samples\x18\x02 \x03(\x0b\x32\x18.varve.v1.ActivitySample\x12=\n\x0c\x63ommit_rates\x18\x03 \x03(\x0b\x32\'.varve.v1.NodeActivity.CommitRatesEntry\x12\x43\n\x0fmutation_counts\x18\x04 \x03(\x0b\x32*.varve.v1.NodeActivity.MutationCountsEntry\x12T\n\x18\x63heckpoint_stall_seconds\x18\x05 \x03(\x0b\x32\x32.varve.v1.NodeActivity.CheckpointStallSecondsEntry\x12=\n\x0cpeer_samples\x18\x06 \x03(\x0b\x32\'.varve.v1.NodeActivity.PeerSamplesEntry\x12!\n\x19is_log_redundancy_reduced\x18\x07 \x01(\x08\x1a\x32\n\x10\x43ommitRatesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x01:\x02\x38\x01\x1a\x35\n\x13MutationCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a=\n\x1b\x43heckpointStallSecondsEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\x1aM\n\x10PeerSamplesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12(\n\x05value\x18\x02 \x01(\x0b\x32\x19.varve.v1.ActivitySamples:\x02\x38\x01\"<\n\x0f\x41\x63tivitySamples\x12)\n\x07samples\x18\x01 \x03(\x0b\x32\x18.varve.v1.ActivitySample\"\xe0\x01\n\x0e\x41\x63tivitySample\x12\x14\n\x0c\x63ommit_rates\x18\x01 \x03(\x02\x12\x13\n\x0breplay_rate\x18\x02 \x01(\x02\x12\x14\n\x0crefusal_rate\x18\x03 \x01(\x02\x12\x18\n\x10unavailable_rate\x18\x04 \x01(\x02\x12\x17\n\x0f\x62lock_read_rate\x18\x05 \x01(\x02\x12\x1e\n\x16\x66\x61iled_block_read_rate\x18\x06 \x01(\x02\x12\x1a\n\x12store_request_rate\x18\x07 \x01(\x02\x12\x1e\n\x16throttled_request_rate\x18\x08 \x01(\x02\x42\'\n\x14io.varve.protocol.v1B\rActivityProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17varve/v1/activity.proto\x12\x08varve.v1\"T\n\x0e\x41\x63tivityFilter\x12\x11\n\tdatabases\x18\x01 \x03(\t\x12\x19\n\x11\x64\x61tabase_prefixes\x18\x02 \x03(\t\x12\x14\n\x0conly_samples\x18\x03 \x01(\x08\"\xa2\x05\n\x0cNodeActivity\x12\x15\n\rfailed_checks\x18\x01 \x03(\t\x12)\n\x07samples\x18\x02 \x03(\x0b\x32\x18.varve.v1.ActivitySample\x12=\n\x0c\x63ommit_rates\x18\x03 \x03(\x0b\x32\'.varve.v1.NodeActivity.CommitRatesEntry\x12\x43\n\x0fmutation_counts\x18\x04 \x03(\x0b\x32*.varve.v1.NodeActivity.MutationCountsEntry\x12T\n\x18\x63heckpoint_stall_seconds\x18\x05 \x03(\x0b\x32\x32.varve.v1.NodeActivity.CheckpointStallSecondsEntry\x12=\n\x0cpeer_samples\x18\x06 \x03(\x0b\x32\'.varve.v1.NodeActivity.PeerSamplesEntry\x12!\n\x19is_log_redundancy_reduced\x18\x07 \x01(\x08\x12\x1b\n\x13lost_history_shards\x18\x32 \x03(\r\x1a\x32\n\x10\x43ommitRatesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x01:\x02\x38\x01\x1a\x35\n\x13MutationCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a=\n\x1b\x43heckpointStallSecondsEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\x1aM\n\x10PeerSamplesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12(\n\x05value\x18\x02 \x01(\x0b\x32\x19.varve.v1.ActivitySamples:\x02\x38\x01\"<\n\x0f\x41\x63tivitySamples\x12)\n\x07samples\x18\x01 \x03(\x0b\x32\x18.varve.v1.ActivitySample\"\xe0\x01\n\x0e\x41\x63tivitySample\x12\x14\n\x0c\x63ommit_rates\x18\x01 \x03(\x02\x12\x13\n\x0breplay_rate\x18\x02 \x01(\x02\x12\x14\n\x0crefusal_rate\x18\x03 \x01(\x02\x12\x18\n\x10unavailable_rate\x18\x04 \x01(\x02\x12\x17\n\x0f\x62lock_read_rate\x18\x05 \x01(\x02\x12\x1e\n\x16\x66\x61iled_block_read_rate\x18\x06 \x01(\x02\x12\x1a\n\x12store_request_rate\x18\x07 \x01(\x02\x12\x1e\n\x16throttled_request_rate\x18\x08 \x01(\x02\x42\'\n\x14io.varve.protocol.v1B\rActivityProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -43,17 +43,17 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_ACTIVITYFILTER']._serialized_start=37
   _globals['_ACTIVITYFILTER']._serialized_end=121
   _globals['_NODEACTIVITY']._serialized_start=124
-  _globals['_NODEACTIVITY']._serialized_end=769
-  _globals['_NODEACTIVITY_COMMITRATESENTRY']._serialized_start=522
-  _globals['_NODEACTIVITY_COMMITRATESENTRY']._serialized_end=572
-  _globals['_NODEACTIVITY_MUTATIONCOUNTSENTRY']._serialized_start=574
-  _globals['_NODEACTIVITY_MUTATIONCOUNTSENTRY']._serialized_end=627
-  _globals['_NODEACTIVITY_CHECKPOINTSTALLSECONDSENTRY']._serialized_start=629
-  _globals['_NODEACTIVITY_CHECKPOINTSTALLSECONDSENTRY']._serialized_end=690
-  _globals['_NODEACTIVITY_PEERSAMPLESENTRY']._serialized_start=692
-  _globals['_NODEACTIVITY_PEERSAMPLESENTRY']._serialized_end=769
-  _globals['_ACTIVITYSAMPLES']._serialized_start=771
-  _globals['_ACTIVITYSAMPLES']._serialized_end=831
-  _globals['_ACTIVITYSAMPLE']._serialized_start=834
-  _globals['_ACTIVITYSAMPLE']._serialized_end=1058
+  _globals['_NODEACTIVITY']._serialized_end=798
+  _globals['_NODEACTIVITY_COMMITRATESENTRY']._serialized_start=551
+  _globals['_NODEACTIVITY_COMMITRATESENTRY']._serialized_end=601
+  _globals['_NODEACTIVITY_MUTATIONCOUNTSENTRY']._serialized_start=603
+  _globals['_NODEACTIVITY_MUTATIONCOUNTSENTRY']._serialized_end=656
+  _globals['_NODEACTIVITY_CHECKPOINTSTALLSECONDSENTRY']._serialized_start=658
+  _globals['_NODEACTIVITY_CHECKPOINTSTALLSECONDSENTRY']._serialized_end=719
+  _globals['_NODEACTIVITY_PEERSAMPLESENTRY']._serialized_start=721
+  _globals['_NODEACTIVITY_PEERSAMPLESENTRY']._serialized_end=798
+  _globals['_ACTIVITYSAMPLES']._serialized_start=800
+  _globals['_ACTIVITYSAMPLES']._serialized_end=860
+  _globals['_ACTIVITYSAMPLE']._serialized_start=863
+  _globals['_ACTIVITYSAMPLE']._serialized_end=1087
 # @@protoc_insertion_point(module_scope)

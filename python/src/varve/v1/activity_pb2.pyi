@@ -16,7 +16,7 @@ class ActivityFilter(_message.Message):
     def __init__(self, databases: _Optional[_Iterable[str]] = ..., database_prefixes: _Optional[_Iterable[str]] = ..., only_samples: bool = ...) -> None: ...
 
 class NodeActivity(_message.Message):
-    __slots__ = ("failed_checks", "samples", "commit_rates", "mutation_counts", "checkpoint_stall_seconds", "peer_samples", "is_log_redundancy_reduced")
+    __slots__ = ("failed_checks", "samples", "commit_rates", "mutation_counts", "checkpoint_stall_seconds", "peer_samples", "is_log_redundancy_reduced", "lost_history_shards")
     class CommitRatesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -52,6 +52,7 @@ class NodeActivity(_message.Message):
     CHECKPOINT_STALL_SECONDS_FIELD_NUMBER: _ClassVar[int]
     PEER_SAMPLES_FIELD_NUMBER: _ClassVar[int]
     IS_LOG_REDUNDANCY_REDUCED_FIELD_NUMBER: _ClassVar[int]
+    LOST_HISTORY_SHARDS_FIELD_NUMBER: _ClassVar[int]
     failed_checks: _containers.RepeatedScalarFieldContainer[str]
     samples: _containers.RepeatedCompositeFieldContainer[ActivitySample]
     commit_rates: _containers.ScalarMap[str, float]
@@ -59,7 +60,8 @@ class NodeActivity(_message.Message):
     checkpoint_stall_seconds: _containers.ScalarMap[int, int]
     peer_samples: _containers.MessageMap[str, ActivitySamples]
     is_log_redundancy_reduced: bool
-    def __init__(self, failed_checks: _Optional[_Iterable[str]] = ..., samples: _Optional[_Iterable[_Union[ActivitySample, _Mapping]]] = ..., commit_rates: _Optional[_Mapping[str, float]] = ..., mutation_counts: _Optional[_Mapping[str, int]] = ..., checkpoint_stall_seconds: _Optional[_Mapping[int, int]] = ..., peer_samples: _Optional[_Mapping[str, ActivitySamples]] = ..., is_log_redundancy_reduced: bool = ...) -> None: ...
+    lost_history_shards: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, failed_checks: _Optional[_Iterable[str]] = ..., samples: _Optional[_Iterable[_Union[ActivitySample, _Mapping]]] = ..., commit_rates: _Optional[_Mapping[str, float]] = ..., mutation_counts: _Optional[_Mapping[str, int]] = ..., checkpoint_stall_seconds: _Optional[_Mapping[int, int]] = ..., peer_samples: _Optional[_Mapping[str, ActivitySamples]] = ..., is_log_redundancy_reduced: bool = ..., lost_history_shards: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ActivitySamples(_message.Message):
     __slots__ = ("samples",)

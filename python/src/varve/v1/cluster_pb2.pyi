@@ -59,14 +59,16 @@ class NodeDescriptor(_message.Message):
     def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ..., store_id: _Optional[str] = ..., protocol_version: _Optional[int] = ...) -> None: ...
 
 class NodeIdentity(_message.Message):
-    __slots__ = ("cluster_id", "store_id", "node_id")
+    __slots__ = ("cluster_id", "store_id", "node_id", "is_learned")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     STORE_ID_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_LEARNED_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     store_id: str
     node_id: str
-    def __init__(self, cluster_id: _Optional[str] = ..., store_id: _Optional[str] = ..., node_id: _Optional[str] = ...) -> None: ...
+    is_learned: bool
+    def __init__(self, cluster_id: _Optional[str] = ..., store_id: _Optional[str] = ..., node_id: _Optional[str] = ..., is_learned: bool = ...) -> None: ...
 
 class ShardDescriptor(_message.Message):
     __slots__ = ("shard", "leader_id", "leader_address", "epoch", "standby_address", "preferred_leader_id", "leader_node_id", "standby_node_id")

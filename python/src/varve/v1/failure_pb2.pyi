@@ -22,6 +22,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     TIMEOUT: _ClassVar[FailureCode]
     LEDGER_EXPIRED: _ClassVar[FailureCode]
     SUPERSEDED: _ClassVar[FailureCode]
+    HISTORY_LOST: _ClassVar[FailureCode]
     REQUEST_ID_IN_USE: _ClassVar[FailureCode]
     VERSION_CONFLICT: _ClassVar[FailureCode]
     METADATA_CONFLICT: _ClassVar[FailureCode]
@@ -60,6 +61,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     UNFINISHED_RESTORE: _ClassVar[FailureCode]
     BAD_HTTP_REQUEST: _ClassVar[FailureCode]
     WRONG_CLUSTER: _ClassVar[FailureCode]
+    CLUSTER_ID_REQUIRED: _ClassVar[FailureCode]
     ALREADY_COMMITTED: _ClassVar[FailureCode]
     REQUEST_ID_REUSED: _ClassVar[FailureCode]
 UNCERTAIN: OutcomeClass
@@ -73,6 +75,7 @@ CONNECTION_LOST: FailureCode
 TIMEOUT: FailureCode
 LEDGER_EXPIRED: FailureCode
 SUPERSEDED: FailureCode
+HISTORY_LOST: FailureCode
 REQUEST_ID_IN_USE: FailureCode
 VERSION_CONFLICT: FailureCode
 METADATA_CONFLICT: FailureCode
@@ -111,6 +114,7 @@ ABORTED: FailureCode
 UNFINISHED_RESTORE: FailureCode
 BAD_HTTP_REQUEST: FailureCode
 WRONG_CLUSTER: FailureCode
+CLUSTER_ID_REQUIRED: FailureCode
 ALREADY_COMMITTED: FailureCode
 REQUEST_ID_REUSED: FailureCode
 
