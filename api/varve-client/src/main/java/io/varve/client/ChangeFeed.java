@@ -8,13 +8,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of a database in order, each exactly once. Its only state is the last version returned, so it continues
  * across any failover, and after an {@link UnavailableException} the caller may simply poll again. A poll throws {@link
  * VersionExpiredException} if the next version has expired, and {@link NotFoundException} if the database was dropped.
- * Polls must not overlap.
+ * Blocking polls must not overlap.
  */
 public final class ChangeFeed implements Iterable<VersionInfo> {
     /** Below the time after which the client re-sends an unanswered request. */
@@ -23,9 +22,7 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
     private final Database database;
     private final int waitMillis;
 
-    // Guarded by this.
-    private long lastVersion;
-    private @Nullable FeedPoll lastPoll;
+    private volatile long lastVersion;
 
     ChangeFeed(Database database, long afterVersion, Duration callTimeout) {
         this.database = database;
@@ -33,39 +30,29 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
         this.lastVersion = afterVersion;
     }
 
-    /** Returns the last version returned. Pass it to {@link Database#watch} to continue in another process. */
-    public synchronized long getLastVersion() {
-        List<VersionInfo> received = lastPoll == null ? List.of() : lastPoll.getReceivedVersions();
-        return received.isEmpty()
-                ? lastVersion
-                : Math.max(lastVersion, received.get(received.size() - 1).version());
+    /**
+     * Returns the last version that {@link #poll} or an iterator returned. Pass it to {@link Database#watch} to continue in
+     * another process.
+     */
+    public long getLastVersion() {
+        return lastVersion;
     }
 
     /** Returns the next versions as soon as there are any, or an empty list after about a second. */
     public List<VersionInfo> poll() {
-        return advancePast(startPoll().awaitResult());
+        List<VersionInfo> versions = startPoll(lastVersion).awaitResult();
+        if (!versions.isEmpty()) {
+            lastVersion = versions.get(versions.size() - 1).version();
+        }
+        return versions;
     }
 
     /**
-     * If the future, a stage that its methods return or a wait for one times out or is cancelled, the next poll returns its
-     * versions. They count as returned once a wait for the future or such a stage succeeds, or a stage's function polls again.
-     * Otherwise they count at the first read of the list, also by a stage's function, and the list then omits those that
-     * another poll has returned.
+     * Like {@link #poll}, but returns the versions that follow {@code afterVersion}, and neither uses nor changes the feed's
+     * position. Only the caller knows whether it received a future's result, so it passes the last version that it processed.
      */
-    public CompletableFuture<List<VersionInfo>> pollAsync() {
-        Call<List<VersionInfo>> call = startPoll();
-        FeedPoll poll = new FeedPoll();
-        synchronized (this) {
-            lastPoll = poll;
-        }
-        call.toFuture().whenComplete((versions, error) -> {
-            if (error == null) {
-                poll.completeWith(new FeedPage(this, () -> claimVersions(poll, versions)));
-            } else {
-                poll.getFuture().completeExceptionally(error);
-            }
-        });
-        return poll.getFuture();
+    public CompletableFuture<List<VersionInfo>> pollAsync(long afterVersion) {
+        return startPoll(Database.checkVersion(afterVersion)).toFuture();
     }
 
     /** Returns an endless iterator that blocks until the next version exists. */
@@ -77,11 +64,11 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
             @Override
             public boolean hasNext() {
                 // A poll or another iterator may have returned some of the page.
-                while (!page.isEmpty() && page.element().version() <= finishLastPoll()) {
+                while (!page.isEmpty() && page.element().version() <= lastVersion) {
                     page.remove();
                 }
                 while (page.isEmpty()) {
-                    page.addAll(startPoll().awaitResult());
+                    page.addAll(startPoll(lastVersion).awaitResult());
                 }
                 return true;
             }
@@ -90,58 +77,19 @@ public final class ChangeFeed implements Iterable<VersionInfo> {
             public VersionInfo next() {
                 boolean unused = hasNext();
                 VersionInfo version = page.remove();
-                advancePast(List.of(version));
+                lastVersion = version.version();
                 return version;
             }
         };
     }
 
-    private Call<List<VersionInfo>> startPoll() {
+    private Call<List<VersionInfo>> startPoll(long afterVersion) {
         return database.startRead(
                 Request.newBuilder()
-                        .setWatch(Watch.newBuilder()
-                                .setAfterVersion(finishLastPoll())
-                                .setWaitMs(waitMillis)),
+                        .setWatch(
+                                Watch.newBuilder().setAfterVersion(afterVersion).setWaitMs(waitMillis)),
                 response -> response.getHistoryPage().getManifestsList().stream()
                         .map(VersionInfo::fromManifest)
                         .toList());
-    }
-
-    /** Cancels a poll that its caller has abandoned, so that it delivers nothing later. Returns the last version. */
-    private long finishLastPoll() {
-        FeedPoll poll;
-        synchronized (this) {
-            poll = lastPoll;
-        }
-        if (poll != null) {
-            poll.getFuture().cancel(false);
-        }
-        synchronized (this) {
-            lastVersion = getLastVersion();
-            lastPoll = null;
-            return lastVersion;
-        }
-    }
-
-    /** Returns the content of the page of {@code poll} at its first read. */
-    private synchronized List<VersionInfo> claimVersions(FeedPoll poll, List<VersionInfo> versions) {
-        if (poll == lastPoll) {
-            // A wait can still time out, so getLastVersion derives the position from the poll.
-            return selectAfter(lastVersion, versions);
-        }
-        return poll.isAbandoned() ? List.of() : advancePast(versions);
-    }
-
-    /** Returns those of {@code versions} that were not returned before. */
-    private synchronized List<VersionInfo> advancePast(List<VersionInfo> versions) {
-        List<VersionInfo> remaining = selectAfter(getLastVersion(), versions);
-        if (!remaining.isEmpty()) {
-            lastVersion = remaining.get(remaining.size() - 1).version();
-        }
-        return remaining;
-    }
-
-    private static List<VersionInfo> selectAfter(long afterVersion, List<VersionInfo> versions) {
-        return versions.stream().filter(info -> info.version() > afterVersion).toList();
     }
 }

@@ -5,25 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ChangeFeedTest {
     @Test
@@ -40,30 +31,32 @@ class ChangeFeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"complete", "cancel", "get", "dependent", "chain", "dependentGet"})
-    void nextPollReturnsVersionsOfAbandonedPoll(String form) throws InterruptedException {
-        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            CompletableFuture<List<VersionInfo>> poll = feed.pollAsync();
-            switch (form) {
-                case "complete" -> poll.complete(List.of());
-                case "cancel" -> poll.cancel(true);
-                case "get" ->
-                    assertThatThrownBy(() -> poll.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-                case "chain" ->
-                    poll.thenApply(List::size).thenApply(String::valueOf).cancel(true);
-                case "dependentGet" ->
-                    assertThatThrownBy(() -> poll.thenApply(List::size).get(0, TimeUnit.SECONDS))
-                            .isInstanceOf(TimeoutException.class);
-                default -> poll.thenApply(List::size).cancel(true);
+    @EnumSource
+    void abandonedPollSkipsNoVersion(Stage stage) throws InterruptedException {
+        for (Abandonment abandonment : Abandonment.values()) {
+            BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+            try (VarveClient client = connectClient(callbacks)) {
+                ChangeFeed feed = client.getDatabase("acme").watch(0);
+                CompletableFuture<?> future = stage.attachTo(feed.pollAsync(0));
+                Runnable delivery = callbacks.take();
+                if (abandonment == Abandonment.TIMEOUT_AFTER_DELIVERY) {
+                    delivery.run();
+                    assertTimesOut(CompletableFuture.allOf(future, new CompletableFuture<>()));
+                } else {
+                    if (abandonment == Abandonment.CANCELLATION) {
+                        future.cancel(true);
+                    } else {
+                        assertTimesOut(future);
+                    }
+                    delivery.run();
+                }
+
+                CompletableFuture<List<VersionInfo>> repetition = feed.pollAsync(0);
+                callbacks.take().run();
+                assertThat(repetition.join()).extracting(VersionInfo::version).containsExactly(1L, 2L);
+                assertThat(feed.getLastVersion()).isZero();
+                assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(1L, 2L);
             }
-            callbacks.take().run();
-            assertThat(feed.getLastVersion()).isZero();
-            CompletableFuture<Long> versionInCallback = feed.pollAsync().thenApply(versions -> feed.getLastVersion());
-            callbacks.take().run();
-            assertThat(versionInCallback).isCompletedWithValue(2L);
-            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(3L, 4L);
         }
     }
 
@@ -71,201 +64,64 @@ class ChangeFeedTest {
     void repeatedWaitReceivesVersions() throws InterruptedException {
         BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
         try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            CompletableFuture<Integer> count = feed.pollAsync().thenApply(List::size);
-            assertThatThrownBy(() -> count.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            CompletableFuture<Integer> count =
+                    client.getDatabase("acme").watch(0).pollAsync(0).thenApply(List::size);
+            assertTimesOut(count);
             callbacks.take().run();
             assertThat(count.join()).isEqualTo(2);
-            assertThat(feed.getLastVersion()).isEqualTo(2);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void nextPollRepeatsNothingThatAStageReceivedThroughIsDone(boolean isCancelled) throws InterruptedException {
-        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            List<VersionInfo> received = new ArrayList<>();
-            CompletableFuture<Void> stage =
-                    feed.pollAsync().thenAccept(received::addAll).thenRun(() -> {});
-            assertThatThrownBy(() -> stage.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-            if (isCancelled) {
-                stage.cancel(true);
-            }
-            callbacks.take().run();
-            assertThat(stage.isDone()).isTrue();
-
-            received.addAll(feed.poll());
-            assertThat(received)
-                    .extracting(VersionInfo::version)
-                    .startsWith(1L, 2L)
-                    .doesNotHaveDuplicates();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"allOf", "allOfStage", "anyOf", "thenCompose", "thenCombine"})
-    void nextPollReturnsVersionsAfterTimeoutOfCombinedFuture(String form) throws InterruptedException {
-        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            CompletableFuture<?> combined = switch (form) {
-                case "allOf" -> CompletableFuture.allOf(feed.pollAsync());
-                case "allOfStage" -> CompletableFuture.allOf(feed.pollAsync().exceptionally(error -> List.of()));
-                case "anyOf" -> CompletableFuture.anyOf(feed.pollAsync(), new CompletableFuture<>());
-                case "thenCompose" -> composePoll(feed);
-                default -> CompletableFuture.completedFuture(0).thenCombine(feed.pollAsync(), (ignored, page) -> page);
-            };
-            assertThatThrownBy(() -> combined.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-            callbacks.take().run();
-
-            assertThat(feed.getLastVersion()).isZero();
-            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(1L, 2L);
-        }
-    }
-
-    /** The caller reads each page only after {@code lag} later polls have completed. */
-    @ParameterizedTest
-    @CsvSource({"0, 12", "1, 6", "2, 4"})
-    void composedPollsReturnEachVersionOnce(int lag, long expectedLastVersion) throws InterruptedException {
-        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            Queue<List<VersionInfo>> pages = new ArrayDeque<>();
-            List<VersionInfo> received = new ArrayList<>();
-            for (int index = 0; index < 6; index++) {
-                CompletableFuture<List<VersionInfo>> composed = composePoll(feed);
-                callbacks.take().run();
-                pages.add(composed.join());
-                if (pages.size() > lag) {
-                    received.addAll(pages.remove());
-                }
-            }
-            pages.forEach(received::addAll);
-
-            assertThat(received)
-                    .extracting(VersionInfo::version)
-                    .isEqualTo(LongStream.rangeClosed(1, expectedLastVersion)
-                            .boxed()
-                            .toList());
-            assertThat(feed.getLastVersion()).isEqualTo(expectedLastVersion);
         }
     }
 
     @Test
-    void unreadPageOfDirectWaitKeepsItsVersions() {
+    void overlappingPollsDependOnlyOnTheirArguments() {
         try (VarveClient client = VarveClient.connect(ChangeFeedTest::returnTwoVersions)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            List<VersionInfo> first = feed.pollAsync().join();
+            ChangeFeed feed = client.getDatabase("acme").watch(4);
+            CompletableFuture<List<VersionInfo>> earlier = feed.pollAsync(0);
+            CompletableFuture<List<VersionInfo>> chained = feed.pollAsync(6)
+                    .thenCompose(page -> feed.pollAsync(page.get(1).version()));
 
-            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(3L, 4L);
-            assertThat(first).extracting(VersionInfo::version).containsExactly(1L, 2L);
+            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(5L, 6L);
+            assertThat(chained.join()).extracting(VersionInfo::version).containsExactly(9L, 10L);
+            assertThat(earlier.join()).extracting(VersionInfo::version).containsExactly(1L, 2L);
+            assertThat(feed.getLastVersion()).isEqualTo(6);
+            assertThatThrownBy(() -> feed.pollAsync(-1)).hasMessageContaining("-1");
         }
     }
 
-    @Test
-    void lateStageOfAbandonedPollDoesNotAdvanceFeed() throws InterruptedException {
-        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            Queue<Runnable> stageTasks = new ArrayDeque<>();
-            CompletableFuture<Integer> count = feed.pollAsync().thenApplyAsync(List::size, stageTasks::add);
-            callbacks.take().run();
-            assertThatThrownBy(() -> count.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-            CompletableFuture<List<VersionInfo>> next = feed.pollAsync();
-            stageTasks.remove().run();
-            callbacks.take().run();
-
-            assertThat(next.join()).extracting(VersionInfo::version).containsExactly(1L, 2L);
-            assertThat(count.join()).isZero();
-        }
+    private enum Abandonment {
+        CANCELLATION,
+        TIMEOUT,
+        TIMEOUT_AFTER_DELIVERY
     }
 
-    @Test
-    @ExpectedToFail(value = "The stage's function has read the page", withExceptions = AssertionError.class)
-    void nextPollReturnsVersionsThatCombinedStageHasMapped() throws InterruptedException {
-        verifyCombinedStage(poll -> poll.thenApply(List::size), /* isPageEarly= */ false);
-    }
+    enum Stage {
+        NONE,
+        MAPPED,
+        CHAINED,
+        RECOVERED,
+        ALL_OF,
+        ALL_OF_MAPPED,
+        ANY_OF,
+        COMPOSED,
+        COMBINED;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"exceptionally", "whenComplete", "wrap", "pollWithSideStage"})
-    void nextPollReturnsVersionsOfStageThatIsCombinedLate(String form) throws InterruptedException {
-        verifyCombinedStage(
-                poll -> switch (form) {
-                    case "exceptionally" -> poll.exceptionally(error -> List.of());
-                    case "whenComplete" -> poll.whenComplete((versions, error) -> {});
-                    case "wrap" -> poll.thenApply(Optional::of);
-                    default -> {
-                        CompletableFuture<Void> unused = poll.thenRun(() -> {});
-                        yield poll;
-                    }
-                },
-                /* isPageEarly= */ true);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "thenRun",
-                "whenComplete",
-                "defaultExecutor",
-                "thenRunAsync",
-                "thenAcceptAsync",
-                "thenApplyAsync",
-                "thenComposeAsync",
-                "whenCompleteAsync",
-                "handleAsync"
-            })
-    void stageThatPollsAgainAdvancesWithoutReadingThePage(String form) throws InterruptedException {
-        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            CompletableFuture<List<VersionInfo>> next = new CompletableFuture<>();
-            Runnable action = () -> next.complete(feed.poll());
-            Executor executor = task -> new Thread(task).start();
-            CompletableFuture<List<VersionInfo>> poll = feed.pollAsync();
-            CompletableFuture<?> unused = switch (form) {
-                case "thenRun" -> poll.thenRun(action);
-                case "whenComplete" -> poll.whenComplete((versions, error) -> action.run());
-                case "defaultExecutor" -> poll.thenRunAsync(action);
-                case "thenRunAsync" -> poll.thenRunAsync(action, executor);
-                case "thenAcceptAsync" -> poll.thenAcceptAsync(versions -> action.run(), executor);
-                case "thenApplyAsync" -> poll.thenApplyAsync(versions -> next.complete(feed.poll()), executor);
-                case "thenComposeAsync" ->
-                    poll.thenComposeAsync(
-                            versions -> CompletableFuture.completedFuture(next.complete(feed.poll())), executor);
-                case "whenCompleteAsync" -> poll.whenCompleteAsync((versions, error) -> action.run(), executor);
-                default -> poll.handleAsync((versions, error) -> next.complete(feed.poll()), executor);
+        CompletableFuture<?> attachTo(CompletableFuture<List<VersionInfo>> poll) {
+            return switch (this) {
+                case NONE -> poll;
+                case MAPPED -> poll.thenApply(List::size);
+                case CHAINED -> poll.thenApply(List::size).thenApply(String::valueOf);
+                case RECOVERED -> poll.exceptionally(error -> List.of());
+                case ALL_OF -> CompletableFuture.allOf(poll);
+                case ALL_OF_MAPPED -> CompletableFuture.allOf(poll.thenApply(List::size));
+                case ANY_OF -> CompletableFuture.anyOf(poll, new CompletableFuture<>());
+                case COMPOSED -> CompletableFuture.completedFuture(0).thenCompose(ignored -> poll);
+                case COMBINED -> CompletableFuture.completedFuture(0).thenCombine(poll, (ignored, page) -> page);
             };
-            callbacks.take().run();
-
-            assertThat(next.join()).extracting(VersionInfo::version).containsExactly(3L, 4L);
         }
     }
 
-    private static void verifyCombinedStage(
-            Function<CompletableFuture<List<VersionInfo>>, CompletableFuture<?>> stageFactory, boolean isPageEarly)
-            throws InterruptedException {
-        BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-        try (VarveClient client = connectClient(callbacks)) {
-            ChangeFeed feed = client.getDatabase("acme").watch(0);
-            CompletableFuture<?> stage = stageFactory.apply(feed.pollAsync());
-            if (isPageEarly) {
-                callbacks.take().run();
-            }
-            CompletableFuture<Void> combined = CompletableFuture.allOf(stage, new CompletableFuture<>());
-            assertThatThrownBy(() -> combined.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-            if (!isPageEarly) {
-                callbacks.take().run();
-            }
-
-            assertThat(feed.poll()).extracting(VersionInfo::version).containsExactly(1L, 2L);
-        }
-    }
-
-    private static CompletableFuture<List<VersionInfo>> composePoll(ChangeFeed feed) {
-        return CompletableFuture.completedFuture(feed).thenCompose(ChangeFeed::pollAsync);
+    private static void assertTimesOut(CompletableFuture<?> future) {
+        assertThatThrownBy(() -> future.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
 
     private static VarveClient connectClient(BlockingQueue<Runnable> callbacks) {

@@ -73,7 +73,6 @@ final class HistoryActions {
         return pollFeed(tenant, tenant.database.watch(afterVersion), afterVersion, POLL_COUNT);
     }
 
-    /** Tracks the position apart from the feed, so that a gap or a repeat between two polls shows. */
     private static CompletableFuture<Void> pollFeed(
             Tenant tenant, ChangeFeed feed, long afterVersion, int remainingCount) {
         if (remainingCount == 0) {
@@ -83,11 +82,11 @@ final class HistoryActions {
                         new ClientCall.PollFeed(afterVersion),
                         () -> tenant.random.nextInt(4) == 0
                                 ? tenant.worker
-                                        .cancelSoon(feed.pollAsync())
+                                        .cancelSoon(feed.pollAsync(afterVersion))
                                         .exceptionallyCompose(error -> error instanceof CancellationException
-                                                ? feed.pollAsync()
+                                                ? feed.pollAsync(afterVersion)
                                                 : CompletableFuture.failedFuture(error))
-                                : feed.pollAsync(),
+                                : feed.pollAsync(afterVersion),
                         CallResults::convertVersions)
                 .thenCompose(versions -> pollFeed(
                         tenant, feed, afterVersion + versions.map(List::size).orElse(0), remainingCount - 1));
