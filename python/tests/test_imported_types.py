@@ -46,13 +46,27 @@ def test_imports_the_arrow_type_of_a_hugeint(cluster: LocalCluster, database: va
     assert database.get_snapshot().read_table("events").to_arrow()["x"].to_pylist() == values
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="The file's type is read as HUGEINT")
-def test_imports_the_greatest_uhugeint(cluster: LocalCluster, database: varve.Database, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_imports_the_greatest_uhugeint(
+    cluster: LocalCluster, database: varve.Database, tmp_path: Path, is_nested: bool
+) -> None:
+    def write_value(number: int) -> object:
+        value, arrow_type = Decimal(number), pa.decimal256(39, 0)
+        column = pa.array([[value]], pa.list_(arrow_type)) if is_nested else pa.array([value], arrow_type)
+        pyarrow.feather.write_feather(pa.table({"x": column}), path)
+        return column.to_pylist()
+
     path = tmp_path / "rows.arrow"
-    pyarrow.feather.write_feather(pa.table({"x": pa.array([Decimal(2**128 - 1)], pa.decimal256(39, 0))}), path)
-    cluster.run_command("table", "create", database.name, "events", "x=UHUGEINT")
+    cluster.run_command("table", "create", database.name, "events", "x=UHUGEINT" + "[]" * is_nested)
+    for number in (-1, 2**128):
+        write_value(number)
+        with pytest.raises(subprocess.CalledProcessError) as refusal:
+            cluster.run_command("import", database.name, "events", str(path))
+        assert "column 'x'" in refusal.value.stdout.decode()
+
+    expected = write_value(2**128 - 1)
     cluster.run_command("import", database.name, "events", str(path))
-    assert database.get_snapshot().read_table("events").to_arrow()["x"].to_pylist() == [2**128 - 1]
+    assert database.get_snapshot().read_table("events").to_arrow()["x"].to_pylist() == expected
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "arrow"])

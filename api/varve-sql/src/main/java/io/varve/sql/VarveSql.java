@@ -44,7 +44,10 @@ public final class VarveSql {
 
     private VarveSql() {}
 
-    /** Writes the rows of {@code files} in one version, and creates the table if it is absent. The path "-" is stdin. */
+    /**
+     * Writes the rows of {@code files} in one version, and creates the table if it is absent. The path "-" is stdin. A pipe
+     * with CSV or JSON can only be appended, without a key, a request id or an offset, because it may have ended early.
+     */
     public static ImportResult importFiles(
             Database database,
             String table,
@@ -57,13 +60,12 @@ public final class VarveSql {
                 options.getUpsertKey().isEmpty() || options.getReplaceCondition() == null,
                 "An import takes an upsert key or a replace condition, not both");
         Job job = database.newJob(write.idempotencyKey(), write.requestId());
+        List<String> fileNames = files.stream().map(Path::toString).toList();
         return job.runSteps(() -> {
+            Importer.checkPipes(fileNames, options, job, !write.offsets().isEmpty());
             try (PendingSession session = new PendingSession()) {
                 job.beginRun();
-                Importer importer = new Importer(
-                        session.awaitSession(),
-                        files.stream().map(Path::toString).toList(),
-                        options);
+                Importer importer = new Importer(session.awaitSession(), fileNames, options);
                 List<String> inputs = new ArrayList<>(List.of("import", table));
                 inputs.addAll(importer.describeInputs());
                 write.offsets().stream()

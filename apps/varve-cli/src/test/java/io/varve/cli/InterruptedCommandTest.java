@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands in their own processes, which get a signal or wait at a prompt while the database changes. */
 @Tag("slow")
@@ -37,24 +37,22 @@ class InterruptedCommandTest extends TableCommandTestBase {
         }
     }
 
-    @Test
-    void signalBeforeEndOfStdinCommitsNothing() throws Exception {
-        Process process = startCommand("commit " + database + " --table=raw --add=- --idempotency-key=job");
+    @ParameterizedTest
+    @ValueSource(strings = {"--add=-", "--from-command=cat --idempotency-key=job"})
+    void signalBeforeEndOfStdinCommitsNothing(String input) throws Exception {
+        Process process = startCommand("commit " + database + " --table=raw " + input);
         // The write exceeds the capacity of the pipe, so it returns once the command reads stdin.
         process.getOutputStream().write(new byte[2_000_000]);
         process.toHandle().destroy();
         process.getOutputStream().close();
         assertThat(process.waitFor()).isEqualTo(1);
-        assertThat(runJson("outcome", database, "--idempotency-key=job")
-                        .parseJson(0)
-                        .get("outcome")
-                        .textValue())
-                .isEqualTo("cancelled");
+        assertNothingCommitted(input);
     }
 
-    @Test
-    void importFromStdinReportsSignal() throws Exception {
-        Process process = startCommand("import " + database + " events - --format=csv --idempotency-key=job");
+    @ParameterizedTest
+    @ValueSource(strings = {"-", "--from-command=cat --idempotency-key=job"})
+    void importFromStdinReportsSignal(String input) throws Exception {
+        Process process = startCommand("import " + database + " events --format=csv " + input);
         process.getOutputStream().write(("id,name\n" + "1,a\n".repeat(400_000)).getBytes(UTF_8));
         process.getOutputStream().flush();
         process.toHandle().destroy();
@@ -78,33 +76,102 @@ class InterruptedCommandTest extends TableCommandTestBase {
 
     /** The signal reaches the rest of the process group, and the JVM is too slow to handle its own. */
     @ParameterizedTest
-    @ValueSource(strings = {"commit %s --table=raw --add=-", "import %s events - --format=csv"})
-    void signalThatTheJvmHasNotHandledCommitsNothing(String command) throws Exception {
-        Process process = startCommand(command.replace("%s", database) + " --idempotency-key=job");
+    @ValueSource(
+            strings = {
+                "commit %s --table=raw --add=-",
+                "import %s events - --format=csv",
+                "commit %s --table=raw --from-command=\"trap '' TERM; cat\" --idempotency-key=job",
+                "import %s events --format=csv --from-command=\"trap '' TERM; cat\" --idempotency-key=job"
+            })
+    void signalThatTheJvmHasNotHandledCommitsNothing(String input) throws Exception {
+        Process process = startCommand(input.replace("%s", database));
         process.getOutputStream().write(("id,name\n" + "1,a\n".repeat(400_000)).getBytes(UTF_8));
         process.descendants().forEach(ProcessHandle::destroy);
         process.getOutputStream().close();
 
         awaitOutput(process, "interrupted by a signal");
         assertThat(process.waitFor()).isEqualTo(1);
-        assertThat(runJson("outcome", database, "--idempotency-key=job")
-                        .parseJson(0)
-                        .get("outcome")
-                        .textValue())
-                .isEqualTo("cancelled");
+        assertNothingCommitted(input);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The end of a pipe does not show why its producer ended",
-            withExceptions = AssertionError.class)
-    void signalThatReachesOnlyTheProducerCommitsNothing() throws Exception {
-        Process pipeline = startProcess(
-                "sh",
-                "-c",
-                "sh -c 'printf half; kill $$' | " + formatCommand("commit " + database + " --table=raw --add=-"));
+    @ParameterizedTest
+    @ValueSource(strings = {"kill $$", "exit 3", "false | cat", "false; true", "head -c 20000000 /dev/zero; false"})
+    void failedProducerCommitsNothing(String ending) throws Exception {
+        for (String command : List.of("commit %s --table=raw", "import %s events --format=csv")) {
+            String arguments = command.replace("%s", database)
+                    + " --idempotency-key=job --from-command='echo id; echo 1; " + ending + "'";
+            Process process = startCommand(arguments);
 
-        assertThat(pipeline.waitFor()).isEqualTo(1);
+            awaitOutput(process, "--from-command exited with");
+            assertThat(process.waitFor()).isEqualTo(1);
+            assertNothingCommitted(arguments);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "commit %s --table=raw --add=- --idempotency-key=job",
+                "commit %s --table=raw --add=- --request-id=%i",
+                "commit %s --table=raw --add=- --remove=1",
+                "commit %s --table=raw --add=/dev/stdin --advance-offset=orders=0:1",
+                "import %s events - --format=jsonl --replace-where=true",
+                "import %s events - --format=json --upsert-key=id",
+                "import %s events - --format=csv --idempotency-key=job",
+                "import %s events - --format=jsonl --request-id=%i",
+                "import %s events /dev/stdin --format=jsonl --advance-offset=orders=0:1"
+            })
+    void pipeIsRefusedUnlessItsCommitOnlyAppends(String command) throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("rows.jsonl"), command.contains("csv") ? "id\n1\n" : "{\"id\":1}\n");
+        runJson("commit", database, "--table=raw", "--add=" + file).assertExitCode(0);
+        runJson("import", database, "events", "--format=csv", "--from-command=echo id; echo 7")
+                .assertExitCode(0);
+        String varve = formatCommand(command.replace("%s", database)
+                .replace("%i", RequestId.generate().toString()));
+
+        Process pipeline = startProcess("sh", "-c", "false | " + varve);
+        awaitOutput(pipeline, "is a pipe");
+        assertThat(pipeline.waitFor()).isEqualTo(2);
+        assertThat(getLatestVersion()).isEqualTo(2);
+
+        // A redirected file is complete, and the refusal has left the key or the id usable.
+        assertThat(startProcess("sh", "-c", varve + " <" + file).waitFor()).isZero();
+        assertThat(getLatestVersion()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "arrow"})
+    void pipeWithEndMarkerReplacesRowsOnlyIfComplete(String format) throws Exception {
+        Path file = directory.resolve("rows." + format);
+        runJson("import", database, "events", "--format=csv", "--from-command=echo id; seq 1000")
+                .assertExitCode(0);
+        runJson("export", database, "events", "--file=" + file).assertExitCode(0);
+        String varve = formatCommand("import " + database + " events - --replace-where=true --format=" + format);
+
+        for (long byteCount : List.of(0L, Files.size(file) / 2, Files.size(file) - 8)) {
+            assertThat(startProcess("sh", "-c", "head -c " + byteCount + " " + file + " | " + varve)
+                            .waitFor())
+                    .isEqualTo(1);
+        }
+        assertThat(getLatestVersion()).isEqualTo(1);
+        assertThat(startProcess("sh", "-c", "cat " + file + " | " + varve).waitFor())
+                .isZero();
+        assertThat(getLatestVersion()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commit %s --table=raw", "import %s events --format=csv"})
+    void producerOutputIsReplayedLikeAFile(String command) throws Exception {
+        String arguments = command.replace("%s", database) + " --idempotency-key=job ";
+        Path file = directory.resolve("rows.csv");
+        assertThat(startCommand(arguments + "--from-command='(echo id; seq 3000000) | tee " + file + "'")
+                        .waitFor())
+                .isZero();
+
+        Process rerun = startCommand(arguments + (command.startsWith("commit") ? "--add=" : "") + file);
+        assertThat(rerun.waitFor()).isZero();
+        assertThat(getLatestVersion()).isEqualTo(1);
     }
 
     @Test
@@ -160,6 +227,21 @@ class InterruptedCommandTest extends TableCommandTestBase {
             assertThat(process.waitFor()).isEqualTo(4);
             awaitOutput(process, "run it again");
         }
+    }
+
+    private void assertNothingCommitted(String arguments) {
+        assertThat(getLatestVersion()).isZero();
+        if (arguments.contains("--idempotency-key=job")) {
+            assertThat(runJson("outcome", database, "--idempotency-key=job")
+                            .parseJson(0)
+                            .get("outcome")
+                            .textValue())
+                    .isEqualTo("cancelled");
+        }
+    }
+
+    private long getLatestVersion() {
+        return runJson("db", "describe", database).parseJson(0).get("version").longValue();
     }
 
     private Process startCommand(String arguments) throws IOException {

@@ -8,11 +8,13 @@ import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.NotFoundException;
 import io.varve.client.VarveClient;
+import io.varve.client.VersionInfo;
 import io.varve.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,9 +75,13 @@ class ChangeFeedTest {
 
     private CompletableFuture<Void> startWatch() {
         ChangeFeed feed = database.watch(0);
+        AtomicLong lastVersion = new AtomicLong();
         return Futures.repeatWhile(
-                () -> feed.pollAsync().thenApply(page -> {
-                    page.forEach(version -> versions.add(version.version()));
+                () -> feed.pollAsync(lastVersion.get()).thenApply(page -> {
+                    for (VersionInfo version : page) {
+                        versions.add(version.version());
+                        lastVersion.set(version.version());
+                    }
                     return true;
                 }),
                 process);

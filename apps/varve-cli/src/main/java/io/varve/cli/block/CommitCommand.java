@@ -6,6 +6,7 @@ import com.google.common.collect.Iterators;
 import io.varve.cli.command.CommitCommandBase;
 import io.varve.cli.command.CommitOptions;
 import io.varve.cli.command.OffsetOptions;
+import io.varve.cli.command.ProducerOutput;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.command.SignalProbe;
 import io.varve.cli.output.Fields;
@@ -16,11 +17,13 @@ import io.varve.client.Transaction;
 import io.varve.client.VersionConflictException;
 import io.varve.protocol.Limits;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.sql.internal.Pipes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,6 +49,13 @@ public final class CommitCommand extends CommitCommandBase {
             paramLabel = "FILE",
             description = "Appends a file, or stdin for '-'. A large file becomes several blocks.")
     private List<String> addedFiles = new ArrayList<>();
+
+    @Option(
+            names = ProducerOutput.OPTION,
+            paramLabel = "COMMAND",
+            description =
+                    "Appends the output of this bash command after the files, and commits only if it exits with 0.")
+    private @Nullable String producerCommand;
 
     @Option(names = "--remove", paramLabel = "BLOCK_ID", description = "Removes a block.")
     private List<Long> removedBlockIds = new ArrayList<>();
@@ -85,8 +95,10 @@ public final class CommitCommand extends CommitCommandBase {
     }
 
     private CommitResult commitFiles(Job job, Optional<Long> expectedVersion) throws IOException {
-        try (SignalProbe signals = new SignalProbe(addedFiles)) {
-            return commitBlocks(job, new FileBlocks(addedFiles, signals), expectedVersion);
+        addedFiles.forEach(file -> Pipes.checkPlainAppend(file, job, !removedBlockIds.isEmpty(), offsets.hasChanges()));
+        try (SignalProbe signals = new SignalProbe(addedFiles, producerCommand != null);
+                ProducerOutput producer = producerCommand == null ? null : new ProducerOutput(producerCommand)) {
+            return commitBlocks(job, new FileBlocks(addedFiles, producer, signals), expectedVersion);
         }
     }
 
@@ -130,7 +142,7 @@ public final class CommitCommand extends CommitCommandBase {
     private CommitBuilder applyOptions(CommitBuilder commit, Optional<Long> expectedVersion) {
         expectedVersion.ifPresent(commit::expectVersion);
         offsets.applyTo(commit);
-        if (!addedFiles.isEmpty()) {
+        if (!addedFiles.isEmpty() || producerCommand != null) {
             // A raw block would make a typed table unreadable.
             commit.expectTableMetadata(table, new byte[0]);
         }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
 import io.varve.cli.command.BlockingInput;
+import io.varve.cli.command.ProducerOutput;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.command.SignalProbe;
 import io.varve.sql.internal.FileState;
@@ -12,13 +13,14 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Splits the files of {@code --add} into blocks, reading one block at a time. */
+/** Splits the files of {@code --add}, and then the output of {@code --from-command}, into blocks, reading one block at a time. */
 final class FileBlocks extends AbstractIterator<byte[]> {
     /** Fits the stored limit even if incompressible. A change would make re-runs of keyed commits differ in content. */
     private static final int BLOCK_BYTES = 4_000_000;
@@ -26,13 +28,15 @@ final class FileBlocks extends AbstractIterator<byte[]> {
     private static final String STDIN = "-";
 
     private final Deque<String> remainingFiles;
+    private final @Nullable ProducerOutput producer;
     private final SignalProbe signals;
     private final long totalBytes;
     private @Nullable InputStream input;
     private @Nullable FileState inputState;
 
     /** Throws {@link IllegalArgumentException} if a file is missing, before anything is sent. */
-    FileBlocks(List<String> names, SignalProbe signals) {
+    FileBlocks(List<String> names, @Nullable ProducerOutput producer, SignalProbe signals) {
+        this.producer = producer;
         this.signals = signals;
         List<File> files = names.stream()
                 .filter(name -> !name.equals(STDIN))
@@ -43,7 +47,9 @@ final class FileBlocks extends AbstractIterator<byte[]> {
                 "Cannot read --add %s: %s",
                 file,
                 file.exists() ? "not a readable file" : "no such file"));
-        boolean hasKnownSize = files.size() == names.size() && files.stream().allMatch(File::isFile);
+        boolean hasKnownSize = producer == null
+                && files.size() == names.size()
+                && files.stream().allMatch(File::isFile);
         totalBytes = hasKnownSize ? files.stream().mapToLong(File::length).sum() : ProgressBar.UNKNOWN_TOTAL;
         remainingFiles = new ArrayDeque<>(names);
     }
@@ -66,6 +72,16 @@ final class FileBlocks extends AbstractIterator<byte[]> {
                 throw new IllegalArgumentException("Cannot read --add " + file + ": " + e.getMessage(), e);
             }
             remainingFiles.remove();
+        }
+        if (producer != null) {
+            try {
+                byte[] content = BlockingInput.readInterruptibly(() -> producer.readNBytes(BLOCK_BYTES));
+                if (content.length > 0) {
+                    return content;
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
         signals.checkNoSignal();
         return endOfData();

@@ -21,6 +21,10 @@ public final class OffsetOptions {
             description = "Raises an offset to TO in the same version, and refuses the commit unless it is at FROM.")
     private List<OffsetChange> changes = new ArrayList<>();
 
+    public boolean hasChanges() {
+        return !changes.isEmpty();
+    }
+
     public void applyTo(CommitBuilder commit) {
         changes.forEach(change -> commit.advanceOffset(change.getName(), change.getExpectedValue(), change.getValue()));
     }

@@ -17,9 +17,11 @@ public final class SignalProbe implements AutoCloseable {
     // Guarded by this.
     private boolean hasPassed;
 
-    /** Create it before the first read of {@code fileNames}. It does nothing if all are regular files. */
-    public SignalProbe(List<String> fileNames) throws IOException {
-        boolean hasPipe = fileNames.stream().anyMatch(name -> name.equals("-") || !new File(name).isFile());
+    /** Create it before the first read of {@code fileNames} or of a producer. It does nothing for regular files. */
+    public SignalProbe(List<String> fileNames, boolean hasProducer) throws IOException {
+        // A producer can handle Ctrl-C and exit with 0.
+        boolean hasPipe =
+                hasProducer || fileNames.stream().anyMatch(name -> name.equals("-") || !new File(name).isFile());
         // The launcher needs this shell too. Its read ends when checkNoSignal closes the input.
         child = hasPipe ? new ProcessBuilder("/bin/sh", "-c", "read -r line; exit 0").start() : null;
     }

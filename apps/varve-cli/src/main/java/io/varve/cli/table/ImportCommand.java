@@ -1,7 +1,13 @@
 package io.varve.cli.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.varve.cli.command.BlockingInput;
 import io.varve.cli.command.OffsetOptions;
+import io.varve.cli.command.ProducerOutput;
 import io.varve.cli.command.ProgressBar;
 import io.varve.cli.command.SignalProbe;
 import io.varve.cli.output.Fields;
@@ -10,6 +16,8 @@ import io.varve.sql.ImportResult;
 import io.varve.sql.VarveSql;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +33,15 @@ import picocli.CommandLine.Parameters;
         description = "Appends or upserts the rows of CSV, JSON, Parquet or Arrow files, in one new version.")
 public final class ImportCommand extends TableMutationCommand {
 
-    @Parameters(index = "2..*", arity = "1..*", paramLabel = "FILE", description = "A file, or stdin for '-'.")
+    @Parameters(index = "2..*", arity = "0..*", paramLabel = "FILE", description = "A file, or stdin for '-'.")
     private List<String> files = new ArrayList<>();
+
+    @Option(
+            names = ProducerOutput.OPTION,
+            paramLabel = "COMMAND",
+            description =
+                    "Imports the output of this bash command, and commits only if it exits with 0. It needs --format.")
+    private @Nullable String producerCommand;
 
     @Mixin
     private ImportArguments options = new ImportArguments();
@@ -48,12 +63,36 @@ public final class ImportCommand extends TableMutationCommand {
 
     @Override
     protected Fields runMutation(Job job) throws IOException {
-        List<Path> paths = files.stream().map(Path::of).toList();
+        checkArgument(
+                files.isEmpty() != (producerCommand == null), "Expected either FILE or %s", ProducerOutput.OPTION);
+        try (SignalProbe signals = new SignalProbe(files, producerCommand != null)) {
+            return producerCommand == null
+                    ? importFiles(job, files.stream().map(Path::of).toList(), signals)
+                    : importOutput(job, producerCommand, signals);
+        }
+    }
+
+    /** An import reads its input more than once, so the output goes to a temporary file. */
+    private Fields importOutput(Job job, String command, SignalProbe signals) throws IOException {
+        checkArgument(options.toOptions().getFormat() != null, "%s needs --format", ProducerOutput.OPTION);
+        job.beginRun();
+        Path directory = Files.createTempDirectory("varve-import-");
+        try (ProducerOutput producer = new ProducerOutput(command)) {
+            Path file = directory.resolve("command-output");
+            try (OutputStream output = Files.newOutputStream(file)) {
+                BlockingInput.readInterruptibly(() -> producer.transferTo(output));
+            }
+            return importFiles(job, List.of(file), signals);
+        } finally {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private Fields importFiles(Job job, List<Path> paths, SignalProbe signals) throws IOException {
         String names =
                 paths.stream().map(path -> String.valueOf(path.getFileName())).collect(Collectors.joining(", "));
         ImportResult imported;
-        try (SignalProbe signals = new SignalProbe(files);
-                ProgressBar progress = new ProgressBar(getInvocation(), "Importing", ProgressBar.UNKNOWN_TOTAL)) {
+        try (ProgressBar progress = new ProgressBar(getInvocation(), "Importing", ProgressBar.UNKNOWN_TOTAL)) {
             imported = VarveSql.importFiles(
                     job.getDatabase(),
                     target.table,

@@ -17,8 +17,8 @@ class FileBlocksTest {
     void refusesFileThatIsOverwrittenBetweenBlocks(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("input"), "a".repeat(5_000_000));
         List<String> names = List.of(file.toString());
-        try (SignalProbe signals = new SignalProbe(names)) {
-            FileBlocks blocks = new FileBlocks(names, signals);
+        try (SignalProbe signals = new SignalProbe(names, false)) {
+            FileBlocks blocks = new FileBlocks(names, null, signals);
             assertThat(blocks.next()).hasSize(4_000_000);
 
             Files.writeString(file, "b".repeat(6_000_000));

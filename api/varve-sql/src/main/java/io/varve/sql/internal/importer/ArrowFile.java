@@ -4,11 +4,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
 import io.varve.sql.internal.query.RowSource;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.sql.internal.query.ValueSql;
 import io.varve.table.ArrowRows;
 import io.varve.table.Column;
+import io.varve.table.ColumnType;
 import io.varve.table.InexactValueException;
 import io.varve.table.TableException;
 import io.varve.table.TableSchema;
@@ -36,10 +38,10 @@ final class ArrowFile implements SourceFile {
     private final SqlSession session;
     private final Path path;
     private final List<Field> fields;
-    private final TableSchema schema;
-    private final List<SourceColumn> columns;
-    private final String relation;
     private final Optional<String> pandasMetadata;
+    private TableSchema schema;
+    private List<SourceColumn> columns;
+    private String relation;
 
     ArrowFile(SqlSession session, Path path) throws IOException {
         this.session = session;
@@ -63,6 +65,41 @@ final class ArrowFile implements SourceFile {
                                 .toList());
             }
         }
+        addSource();
+    }
+
+    /** HUGEINT and UHUGEINT share one Arrow type, so only the table tells which range applies. */
+    @Override
+    public void resolveTypes(TableSchema target) {
+        TableSchema resolved = new TableSchema(schema.columns().stream()
+                .map(column -> target.findColumn(column.name())
+                        .filter(other -> differsOnlyInSign(column.type(), other.type()))
+                        .map(other -> new Column(column.name(), other.type()))
+                        .orElse(column))
+                .toList());
+        if (!resolved.equals(schema)) {
+            schema = resolved;
+            addSource();
+        }
+    }
+
+    private static boolean differsOnlyInSign(ColumnType source, ColumnType target) {
+        List<Column> children = source.getChildren();
+        if (children.isEmpty()) {
+            return source.equals(target)
+                    || (source.name().equals("HUGEINT") && target.name().equals("UHUGEINT"));
+        }
+        return source.getArrowType().equals(target.getArrowType())
+                && children.size() == target.getChildren().size()
+                && Streams.zip(
+                                children.stream(),
+                                target.getChildren().stream(),
+                                (child, other) -> child.name().equals(other.name())
+                                        && differsOnlyInSign(child.type(), other.type()))
+                        .allMatch(Boolean::booleanValue);
+    }
+
+    private void addSource() {
         columns = schema.columns().stream()
                 .map(column -> SourceColumn.ofTyped(column.name(), ValueSql.ofColumn(column)))
                 .toList();

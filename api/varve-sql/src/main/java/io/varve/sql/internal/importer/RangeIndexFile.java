@@ -10,6 +10,7 @@ import io.varve.sql.internal.query.ValueSql;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.TableException;
+import io.varve.table.TableSchema;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +86,11 @@ record RangeIndexFile(SourceFile file, SourceColumn indexColumn, String indexVal
     public String openRelation() {
         return "(SELECT *, %s AS %s FROM %s)"
                 .formatted(indexValue, SqlText.quoteName(indexColumn.name()), file.openRelation());
+    }
+
+    @Override
+    public void resolveTypes(TableSchema target) {
+        file.resolveTypes(target);
     }
 
     @Override

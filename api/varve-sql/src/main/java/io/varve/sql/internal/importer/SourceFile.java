@@ -2,6 +2,7 @@ package io.varve.sql.internal.importer;
 
 import io.varve.table.ColumnType;
 import io.varve.table.TableException;
+import io.varve.table.TableSchema;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,9 @@ interface SourceFile {
     default long getBlankRowCount() {
         return 0;
     }
+
+    /** Chooses the type in {@code target} for each column whose stored form could be one of several types. */
+    default void resolveTypes(TableSchema target) {}
 
     /** Returns {@code column} as the source of a column whose numeric type is declared, and not inferred. */
     default SourceColumn readAsNumbers(SourceColumn column) throws IOException {
