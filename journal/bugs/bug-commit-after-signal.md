@@ -26,12 +26,11 @@ A signal for the command alone still has only the 200 ms. If it is sent after th
 
 ## A producer that ends early
 
-This is open, and no fix exists inside the command. Compare `printf half | varve commit` with a producer that writes `half` and is killed. The first must commit, and the second must not.
+No fix exists inside the command, so [such commits are now refused](../pipes.md). Compare `printf half | varve commit` with a producer that writes `half` and is killed. The first must commit, and the second must not.
 Both producers can exit, and be reaped by the shell, before the command's first instruction. The command then has the same arguments, environment and process table in both, and a pipe with four bytes and no writer.
 Only the shell has the exit status. So the command acts alike in both, and is wrong in one.
 
 Finding the writer in `/proc` fails for the same reason. Requiring a length or an end marker would refuse every pipe that works today. Formats that have one, such as Parquet and Arrow, are already refused when truncated.
-`signalThatReachesOnlyTheProducerCommitsNothing` is expected to fail.
 
 ## Tests
 

@@ -10,7 +10,8 @@
 
 **Tests.** `test_appends_the_arrow_type_of_a_hugeint_column` and `test_imports_the_arrow_type_of_a_hugeint` failed without the fix.
 
-**What is left.** An import reads a file before it converts to the table's types, so it still refuses a `UHUGEINT` of 2^127 or more. An independent review found that.
-Choosing the type by the values needs another pass over the file, which was not built. `test_imports_the_greatest_uhugeint` is expected to fail.
+**A large `UHUGEINT`.** An import read a file before it converted to the table's types, so it still refused a `UHUGEINT` of 2^127 or more. An independent review found that.
+Choosing the type by the values needs another pass over the file. Instead, `ArrowFile.resolveTypes` takes the sign from the table's column, also inside lists and structs.
+The test is `test_imports_the_greatest_uhugeint`.
 
 **Cost.** None.

@@ -1,0 +1,19 @@
+# Commits from a pipe
+
+**Problem.** `false | varve import acme orders - --format jsonl --replace-where true` emptied the table. With a key, a partial input used the key up, so the complete one was refused.
+
+**Cause.** [The reader of a pipe cannot see its producer's exit status](bugs/bug-commit-after-signal.md#a-producer-that-ends-early).
+
+| Option | Result |
+|---|---|
+| Wait 200 ms for a signal (0.4.0) | Covers Ctrl-C, and stays for that. It misses a producer that fails |
+| Refuse an empty input | Not built. Half of an input destroys as much |
+| Refuse every pipe | Not built. A plain append of a part loses nothing, and is what other database clients do |
+| **Refuse a pipe for anything but a plain append, and add `--from-command`** | Chosen. The command is then the parent, and sees the exit status |
+
+Parquet and Arrow end with a marker, so they may come from a pipe. A JSON array has one too, but its reader also accepts JSON Lines. Stdin that is redirected from a file is no pipe.
+
+`--from-command` runs bash with `errexit` and `pipefail`. With `sh -c`, a failed `dump` in `dump | filter` would exit with 0, which is the original bug.
+Debian 12's `sh` has no `pipefail`. `commit` streams the output. `import` reads its input more than once, so it stores the output in a temporary file.
+
+**Lines.** About 170 added, and none deleted. The tests are in `InterruptedCommandTest`.
