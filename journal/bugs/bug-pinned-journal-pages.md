@@ -13,3 +13,9 @@ Three nodes with 1 GiB opened the store on which 0.3.0 had just exited, and comm
 **Tests.** `JournalMemoryTest`.
 
 **Cost.** Large reads wait for each other. Speed was not measured. The index format is unchanged.
+
+## The same journals in a backup
+
+A cluster backup deletes the open transactions from its copy of the index. It kept those deletions in memory and in the snapshot, one for each staged batch and object.
+Now it flushes them to index files of the destination, every 4 MiB. Leaving the deletion to the restored leader was the alternative, but the backup would then have had to copy every staged block.
+`BackupJournalMemoryTest` checks the bound, and `ClusterBackupTest.omitsALongJournal` the restored cluster.

@@ -15,11 +15,13 @@ import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
+import io.varve.protocol.runtime.Futures;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ObjectStore;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /** Creates or updates the backup in a store. See docs/backup.md. */
@@ -108,10 +110,23 @@ public final class Backup {
                 .thenCompose(head -> {
                     BackupFooter.Builder next = head.footer().toBuilder().mergeFrom(description);
                     next.setStartTimeMs(correctStartMillis(next.getStartTimeMs(), source, transfer.destination()));
-                    return database.isEmpty()
+                    CompletableFuture<BackupHead> run = database.isEmpty()
                             ? new ClusterBackup(streams, head, description.getShardCount()).runBackup(transfer, next)
                             : new DatabaseBackup(transfer, head).runBackup(streams, next);
-                });
+                    return run.exceptionallyCompose(error -> sweepAndFail(transfer, head, error));
+                })
+                .thenCompose(published ->
+                        BackupSweep.sweepDestination(transfer, published).thenApply(ignored -> published.footer()));
+    }
+
+    private static CompletableFuture<BackupHead> sweepAndFail(Transfer transfer, BackupHead head, Throwable error) {
+        return BackupSweep.sweepAfterFailure(transfer, head).handle((ignored, sweepError) -> {
+            Throwable cause = Futures.unwrapCause(error);
+            if (sweepError != null) {
+                cause.addSuppressed(sweepError);
+            }
+            throw new CompletionException(cause);
+        });
     }
 
     /** A start time must not be in the future (R8), so it yields to the clock of {@code destination}, or else to that of {@code source}. */

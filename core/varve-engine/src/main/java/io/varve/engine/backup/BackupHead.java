@@ -33,6 +33,12 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                 .whenComplete((head, error) -> client.close());
     }
 
+    static CompletableFuture<Optional<BackupHead>> readDestinationHead(Transfer transfer) {
+        StoreClient store = transfer.destination();
+        return readHead(store.getStore(), store.getEnvironment(), KEY)
+                .thenApplyAsync(head -> head, store.getEventLoop());
+    }
+
     static CompletableFuture<BackupHead> readPublished(ObjectStore store, Environment environment) {
         return readHead(store, environment, KEY).thenApply(head -> {
             checkState(head.isPresent(), "The store holds no backup: the object '%s' does not exist", KEY);
@@ -47,7 +53,7 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
     static CompletableFuture<BackupHead> beginRun(
             Transfer transfer, String database, Backup.Source source, boolean adoptsBackup) {
         StoreClient store = transfer.destination();
-        return readHead(store.getStore(), store.getEnvironment(), KEY).thenCompose(previous -> {
+        return readDestinationHead(transfer).thenCompose(previous -> {
             BackupFooter.Builder next = previous.map(head -> head.footer.toBuilder())
                     .orElseGet(() ->
                             BackupFooter.newBuilder().setDatabase(database).setSourceLocation(source.location()));
@@ -96,27 +102,39 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
         checkState(!isPresent, "The destination holds a cluster, as its object '%s' shows; use another URI", key);
     }
 
-    /** Atomically replaces the previous backup with this run's. */
-    CompletableFuture<BackupFooter> publishRun(Transfer transfer, BackupFooter.Builder next) {
-        // MinIO applies a swap to an absent key, so the swap alone would not notice an emptied destination.
+    /** Returns whether this names a backup of the same data by a later run than {@code earlier}, and no run has begun since. */
+    boolean succeeds(BackupHead earlier) {
+        return format.equals(earlier.format)
+                && footer.getDatabase().equals(earlier.footer.getDatabase())
+                && footer.getPublishedRun() > earlier.footer.getStartedRun()
+                && footer.getPublishedRun() == footer.getStartedRun();
+    }
+
+    /** Fails unless the destination still holds this version of the head. */
+    CompletableFuture<Void> checkNotSuperseded(Transfer transfer) {
         return transfer.destination()
                 .readObject(KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
-                .thenCompose(stored -> {
+                .thenAccept(stored -> {
                     checkState(
                             stored.isPresent(),
                             "The destination's object '%s' was deleted during the backup; empty the destination, and run the command again",
                             KEY);
                     checkState(stored.get().equals(token), SUPERSEDED_MESSAGE);
-                    return transfer.requiredKeys().verifyStored(transfer.destination());
-                })
+                });
+    }
+
+    /** Atomically replaces the previous backup with this run's. */
+    CompletableFuture<BackupHead> publishRun(Transfer transfer, BackupFooter.Builder next) {
+        // MinIO applies a swap to an absent key, so the swap alone would not notice an emptied destination.
+        return checkNotSuperseded(transfer)
+                .thenCompose(ignored -> transfer.requiredKeys().verifyStored(transfer.destination()))
                 .thenCompose(ignored -> {
                     transfer.progress().recordEffect();
                     return writeHead(
                             transfer,
                             token,
                             next.setPublishedRun(footer.getStartedRun()).build());
-                })
-                .thenApply(BackupHead::footer);
+                });
     }
 
     private static CompletableFuture<BackupHead> writeHead(

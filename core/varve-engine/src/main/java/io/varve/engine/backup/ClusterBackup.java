@@ -3,7 +3,6 @@ package io.varve.engine.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockObject;
 import io.varve.engine.block.BlockRegistry;
@@ -12,21 +11,19 @@ import io.varve.engine.format.ShardSnapshot;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexView;
-import io.varve.engine.log.ShardLayout;
+import io.varve.engine.index.IndexWriter;
 import io.varve.engine.state.Keys;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.Streams;
 import io.varve.engine.transaction.OpenTransactions;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a backup of all shards. It only reads the source, and needs no node. */
@@ -41,10 +38,6 @@ final class ClusterBackup {
 
     private static final long PACK_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The keys that a backup writes. No key of a store under a deeper prefix has one of these forms. */
-    private static final Pattern OWN_KEY = Pattern.compile(
-            "shards/\\d+/(snapshot/\\d+|pack/\\d+/\\d+|data/\\d+/(shared-)?[0-9a-f]{32,}|index/\\d+-[0-9a-f]{16}/\\d+|log/\\d+-[0-9a-f]{16}/\\d+/\\d+(-\\d)?)");
-
     /** A snapshot whose objects are copied, except {@code openPack}. It is confined to the event loop of {@code transfer}. */
     private record CopiedState(
             Transfer transfer,
@@ -56,7 +49,6 @@ final class ClusterBackup {
     private final Streams streams;
     private final BackupHead head;
     private final int maxSectionCount;
-    private final Set<String> obsoleteKeys = ConcurrentHashMap.newKeySet();
     private final Map<Integer, CopiedState> deferredStates = new ConcurrentHashMap<>();
 
     ClusterBackup(Streams streams, BackupHead head, int shardCount) {
@@ -65,28 +57,24 @@ final class ClusterBackup {
         this.head = head;
     }
 
-    CompletableFuture<BackupFooter> runBackup(Transfer transfer, BackupFooter.Builder next) {
+    CompletableFuture<BackupHead> runBackup(Transfer transfer, BackupFooter.Builder next) {
         return transfer.forEachShard(
                         next.getShardCount(), (child, shard) -> backUpShard(child, shard, /* mayDefer= */ true))
                 .thenCompose(ignored ->
                         transfer.forEachShard(next.getShardCount(), (child, shard) -> finishDeferredShard(shard)))
-                .thenCompose(ignored -> head.publishRun(transfer, next))
-                .thenCompose(published ->
-                        transfer.deleteObjects(List.copyOf(obsoleteKeys)).thenApply(ignored -> published));
+                .thenCompose(ignored -> head.publishRun(transfer, next));
     }
 
-    /**
-     * The listing precedes the snapshot. So a listed object that the snapshot does not need has lost its last reference, and no
-     * later run needs it, however late its deletion is applied (R2).
-     */
     private CompletableFuture<Void> backUpShard(Transfer transfer, int shard, boolean mayDefer) {
         Set<String> verifiedKeys = new HashSet<>();
-        return transfer.listDestination(ShardLayout.getShardPrefix(shard))
-                .thenApply(keys -> retainOwnKeys(keys, shard))
+        return BackupSweep.listShardKeys(transfer, shard)
                 .thenCompose(storedKeys -> SnapshotRetry.runAttempts(
                         transfer.source(),
                         () -> ShardImage.readLatest(transfer, streams, shard)
-                                .thenCompose(image -> PreviousBackup.checkShard(transfer, head.footer(), image)
+                                // BackupSweep relies on this check.
+                                .thenCompose(image -> head.checkNotSuperseded(transfer)
+                                        .thenCompose(
+                                                ignored -> PreviousBackup.checkShard(transfer, head.footer(), image))
                                         .thenCompose(ignored -> copyState(transfer, image, storedKeys, verifiedKeys)))
                                 .thenCompose(state -> {
                                     if (mayDefer && state.image.getOpenPackSectionCount() > maxSectionCount) {
@@ -95,12 +83,6 @@ final class ClusterBackup {
                                     }
                                     return writeSnapshot(state, state.image::readObject);
                                 })));
-    }
-
-    private static Set<String> retainOwnKeys(Set<String> keys, int shard) {
-        BackupHead.checkNoCluster(keys.contains(ShardLayout.getRootKey(shard)), ShardLayout.getRootKey(shard));
-        keys.removeIf(key -> !OWN_KEY.matcher(key).matches());
-        return keys;
     }
 
     /** Starts again if the leader has meanwhile reclaimed the open pack. */
@@ -137,17 +119,14 @@ final class ClusterBackup {
         Index index = new ShardImage(transfer.destination(), transfer.cache(), image.shard, image.snapshot).index;
         ShardSnapshot.Builder snapshot = image.snapshot.toBuilder();
         return copier.copyIndexFiles()
-                .thenCompose(ignored -> OpenTransactions.forgetAll(index, image.store.getEventLoop()))
-                .thenCompose(records -> {
-                    snapshot.setRecords(snapshot.getRecords().concat(records));
+                .thenCompose(ignored -> OpenTransactions.forgetAll(index, snapshot, transfer.destination()))
+                .thenCompose(ignored -> {
+                    IndexWriter.getFiles(snapshot.getManifest())
+                            .forEach(name -> transfer.requiredKeys().addKey(image.getKey(name)));
                     return copier.copyRegisteredObjects(index, snapshot.getOpenPackName());
                 })
                 .thenCompose(ignored -> index.read(view -> new CopiedState(
-                        transfer, image, snapshot.build(), findPack(view, snapshot.getOpenPackName()), timeNanos)))
-                .thenApply(state -> {
-                    obsoleteKeys.addAll(Sets.difference(storedKeys, copier.getNeededKeys()));
-                    return state;
-                });
+                        transfer, image, snapshot.build(), findPack(view, snapshot.getOpenPackName()), timeNanos)));
     }
 
     private static @Nullable BlockObject findPack(IndexView view, String name) {

@@ -10,7 +10,6 @@ import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,7 +24,6 @@ final class DatabaseBackup {
 
     private final Transfer transfer;
     private final BackupHead head;
-    private final Set<String> storedKeys = new HashSet<>();
     private final Map<String, String> verifiedKeysByHash = new HashMap<>();
     private final Map<String, String> reusableKeysByHash = new HashMap<>();
 
@@ -34,9 +32,9 @@ final class DatabaseBackup {
         this.head = head;
     }
 
-    CompletableFuture<BackupFooter> runBackup(Streams streams, BackupFooter.Builder next) {
+    CompletableFuture<BackupHead> runBackup(Streams streams, BackupFooter.Builder next) {
         int shard = Requests.getShard(next.getDatabase(), next.getShardCount());
-        return transfer.listDestination(PAGE_PREFIX)
+        return listPageKeys(transfer)
                 .thenAccept(this::findReusablePages)
                 .thenCompose(ignored -> SnapshotRetry.runAttempts(
                         transfer.source(),
@@ -52,24 +50,27 @@ final class DatabaseBackup {
                                     next.clearPageKeys();
                                     return reader.visitPages(PARALLEL_PAGE_COUNT, page -> copyPage(reader, page, next));
                                 })))
-                .thenCompose(ignored -> head.publishRun(transfer, next))
-                .thenCompose(published -> {
-                    published.getPageKeysList().forEach(storedKeys::remove);
-                    return transfer.deleteObjects(List.copyOf(storedKeys)).thenApply(ignored -> published);
-                });
+                .thenCompose(ignored -> head.publishRun(transfer, next));
+    }
+
+    static CompletableFuture<Set<String>> listPageKeys(Transfer transfer) {
+        return transfer.listDestination(PAGE_PREFIX).thenApply(keys -> {
+            keys.removeIf(key -> !PAGE_KEY.matcher(key).matches());
+            return keys;
+        });
+    }
+
+    /** Returns the number of the run that wrote {@code pageKey}. */
+    static long parseRun(String pageKey) {
+        return Long.parseLong(pageKey.substring(pageKey.lastIndexOf('-') + 1));
     }
 
     /** Equal content can return, as when a tag is deleted. So a key that a published run may be deleting is never reused (R2). */
     private void findReusablePages(Set<String> keys) {
-        keys.removeIf(key -> !PAGE_KEY.matcher(key).matches());
-        storedKeys.addAll(keys);
         Set<String> publishedKeys = new HashSet<>(head.footer().getPageKeysList());
         for (String key : keys) {
-            int separatorIndex = key.lastIndexOf('-');
-            if (publishedKeys.contains(key)
-                    || Long.parseLong(key.substring(separatorIndex + 1))
-                            > head.footer().getPublishedRun()) {
-                reusableKeysByHash.put(key.substring(PAGE_PREFIX.length(), separatorIndex), key);
+            if (publishedKeys.contains(key) || parseRun(key) > head.footer().getPublishedRun()) {
+                reusableKeysByHash.put(key.substring(PAGE_PREFIX.length(), key.lastIndexOf('-')), key);
             }
         }
     }
@@ -90,7 +91,6 @@ final class DatabaseBackup {
                             .thenApply(ignored -> key);
                 })
                 .thenAccept(key -> {
-                    storedKeys.add(key);
                     verifiedKeysByHash.put(hash, key);
                     next.setPageKeys(index, key);
                 });

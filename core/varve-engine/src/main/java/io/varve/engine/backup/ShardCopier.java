@@ -4,19 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.varve.engine.block.BlockObject;
-import io.varve.engine.block.BlockRegistry;
-import io.varve.engine.index.Cursor;
-import io.varve.engine.index.Family;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexFiles;
-import io.varve.engine.index.IndexView;
-import io.varve.engine.reclaim.LogRetention;
-import io.varve.engine.state.Keys;
 import io.varve.engine.store.StoreClient;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +19,6 @@ import java.util.function.Supplier;
 final class ShardCopier {
     private static final int PARALLEL_INDEX_FILE_COUNT = 4;
     private static final int PARALLEL_OBJECT_COUNT = 32;
-    private static final int MAX_BATCH_OBJECT_COUNT = 256;
     private static final int MAX_SMALL_OBJECT_BYTES = 128 << 10;
 
     private final Transfer transfer;
@@ -35,8 +26,6 @@ final class ShardCopier {
     private final IndexFiles indexFiles;
     private final Set<String> storedKeys;
     private final Set<String> verifiedKeys;
-    private final Set<String> neededKeys = new HashSet<>();
-    private byte[] nextKey = Keys.encode("");
 
     /** {@code storedKeys} holds the shard's keys in the destination, and receives those of the copies. {@code verifiedKeys} holds those that this run has written or read. */
     ShardCopier(Transfer transfer, ShardImage image, Set<String> storedKeys, Set<String> verifiedKeys) {
@@ -45,10 +34,6 @@ final class ShardCopier {
         this.image = image;
         this.indexFiles = new IndexFiles(image.snapshot.getManifest());
         this.storedKeys = storedKeys;
-    }
-
-    Set<String> getNeededKeys() {
-        return neededKeys;
     }
 
     CompletableFuture<Void> copyIndexFiles() {
@@ -63,32 +48,22 @@ final class ShardCopier {
     /** Copies the seals and the block objects that {@code index} registers, except {@code excludedName}. */
     CompletableFuture<Void> copyRegisteredObjects(Index index, String excludedName) {
         EventLoop eventLoop = image.store.getEventLoop();
-        return index.read(ShardCopier::listSeals)
+        return index.read(ShardObjects::listSeals)
                 .thenCompose(
                         names -> copyNames(names, (store, name) -> ObjectContent.readObject(store, image.getKey(name))))
-                .thenCompose(ignored -> Futures.repeatWhile(
-                        () -> index.read(this::listNextObjects).thenCompose(objects -> {
-                            if (objects.isEmpty()) {
-                                return completedFuture(false);
-                            }
-                            nextKey = Keys.getPrefixEnd(
-                                    Keys.encode(objects.get(objects.size() - 1).name()));
-                            objects.removeIf(object -> object.name().equals(excludedName));
-                            return Futures.runConcurrently(
-                                            objects,
-                                            PARALLEL_OBJECT_COUNT,
-                                            object -> copyObject(
-                                                    image.getKey(object.name()),
-                                                    object.computeBodySize() > MAX_SMALL_OBJECT_BYTES,
-                                                    () -> image.readObject(object),
-                                                    () -> ObjectContent.readAnyCopy(
-                                                            transfer.destination(),
-                                                            image.getKey(object.name()),
-                                                            object)),
-                                            eventLoop)
-                                    .thenApply(copied -> true);
-                        }),
-                        eventLoop));
+                .thenCompose(ignored -> ShardObjects.visitBlockObjects(index, eventLoop, objects -> {
+                    objects.removeIf(object -> object.name().equals(excludedName));
+                    return Futures.runConcurrently(objects, PARALLEL_OBJECT_COUNT, this::copyBlockObject, eventLoop);
+                }));
+    }
+
+    private CompletableFuture<Void> copyBlockObject(BlockObject object) {
+        String key = image.getKey(object.name());
+        return copyObject(
+                key,
+                object.computeBodySize() > MAX_SMALL_OBJECT_BYTES,
+                () -> image.readObject(object),
+                () -> ObjectContent.readAnyCopy(transfer.destination(), key, object));
     }
 
     private CompletableFuture<Void> copyNames(
@@ -109,7 +84,6 @@ final class ShardCopier {
             boolean mayBeLarge,
             Supplier<CompletableFuture<ObjectContent>> reader,
             Supplier<CompletableFuture<ObjectContent>> copyReader) {
-        neededKeys.add(key);
         if (verifiedKeys.contains(key)) {
             transfer.recordReuse(key);
             return completedFuture(null);
@@ -132,23 +106,5 @@ final class ShardCopier {
                     key);
             transfer.recordReuse(key);
         });
-    }
-
-    private List<BlockObject> listNextObjects(IndexView view) {
-        Cursor cursor = view.scan(Family.OBJECTS, nextKey, Keys.getNamesEnd());
-        List<BlockObject> objects = new ArrayList<>();
-        while (objects.size() < MAX_BATCH_OBJECT_COUNT && cursor.next()) {
-            objects.add(BlockRegistry.decodeObject(cursor.getKey(), cursor.getValue()));
-        }
-        return objects;
-    }
-
-    private static List<String> listSeals(IndexView view) {
-        Cursor cursor = view.scan(Family.SEALS, Keys.encode(""), Keys.getNamesEnd());
-        List<String> names = new ArrayList<>();
-        while (cursor.next()) {
-            names.addAll(LogRetention.getSealNames(cursor.getKey(), cursor.getValue()));
-        }
-        return names;
     }
 }

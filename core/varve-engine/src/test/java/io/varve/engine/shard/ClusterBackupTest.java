@@ -19,6 +19,7 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.AbortTransaction;
 import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.DropDatabase;
@@ -235,6 +236,35 @@ class ClusterBackupTest {
 
         ShardFixture restored = restoreCluster(source, backupTestbed);
         assertThat(restored.startNode().readTable(version)).containsExactly("replacement");
+        assertHealthy(restored);
+    }
+
+    /** The deletions of so many batches go to an index file of the backup. */
+    @Test
+    void omitsALongJournal() {
+        leader.execute(source.newCommit("settled"));
+        TestTransaction transaction = new TestTransaction(source, leader);
+        assertThat(source.environment.await(Futures.collectResults(IntStream.range(0, 1000)
+                        .mapToObj(index -> leader.startUpload(transaction.newStage(index, "staged" + index))
+                                .thenCompose(leader.shard::executeAsLeader))
+                        .toList())))
+                .noneMatch(Response::hasFailure);
+        leader.execute(source.newCommit("unsettled"));
+
+        for (int run = 1; run <= 2; run++) {
+            createBackup();
+            assertThat(readObjects(backupTestbed).keySet()).noneMatch(key -> key.contains("/data/"));
+            assertThat(readObjects(backupTestbed).get("shards/0/snapshot/" + run))
+                    .hasSizeLessThan(4 << 10);
+        }
+
+        ShardFixture restored = restoreCluster(source, backupTestbed);
+        assertHealthy(restored);
+        TestNode node = restored.startLeader();
+        restored.environment.runFor(Duration.ofMinutes(1));
+        assertThat(node.readTable(2)).containsExactly("settled", "unsettled");
+        assertThat(node.execute(transaction.newCommit(0)).getFailure().getCode())
+                .isEqualTo(FailureCode.LEDGER_EXPIRED);
         assertHealthy(restored);
     }
 

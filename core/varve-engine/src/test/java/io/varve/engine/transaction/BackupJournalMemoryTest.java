@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.JournalEntry;
+import io.varve.engine.format.ShardSnapshot;
 import io.varve.engine.format.TransactionEntry;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.Index;
@@ -19,8 +20,10 @@ import io.varve.engine.store.StoreClient;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.Testbed;
 import io.varve.testkit.VirtualEnvironment;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupJournalMemoryTest {
     private static final int JOURNAL_BYTES = 1 << 20;
@@ -31,6 +34,7 @@ class BackupJournalMemoryTest {
             Testbed.create(environment, request -> 1_000_000).connectStore("backup");
     private final StoreClient client = new StoreClient(store, new ObjectFormat(1), environment);
     private long maxPinnedBytes;
+    private long maxTableBytes;
 
     @Test
     void backupKeepsOnlyAFewJournalsInMemory() {
@@ -39,7 +43,7 @@ class BackupJournalMemoryTest {
         store.observeReads((key, object) ->
                 maxPinnedBytes = Math.max(maxPinnedBytes, pool.getUsedBytes(MemoryPool.Stage.INDEX_READS)));
 
-        environment.await(OpenTransactions.forgetAll(index, client.getEventLoop()));
+        environment.await(OpenTransactions.forgetAll(index, ShardSnapshot.newBuilder(), client));
 
         assertThat(maxPinnedBytes).isBetween((long) JOURNAL_BYTES, 24L * JOURNAL_BYTES);
         boolean hasJournal = environment.await(index.read(view ->
@@ -47,14 +51,24 @@ class BackupJournalMemoryTest {
         assertThat(hasJournal).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(value = "A backup stores a deletion for each batch", withExceptions = AssertionError.class)
-    void recordsOfABackupDoNotGrowWithTheStagedBatches() {
-        Index index = new Index(client, new IndexCache(1 << 20, environment), "shards/0/", writeJournals(1000));
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 10_000})
+    void recordsOfABackupDoNotGrowWithTheStagedBatches(int batchCount) {
+        ShardSnapshot.Builder snapshot = ShardSnapshot.newBuilder().setManifest(writeJournals(batchCount));
+        Index index = new Index(client, new IndexCache(1 << 20, environment), "shards/0/", snapshot.getManifest());
+        store.observeReads((key, object) -> maxTableBytes = Math.max(maxTableBytes, index.getMemoryTableBytes()));
 
-        ByteString records = environment.await(OpenTransactions.forgetAll(index, client.getEventLoop()));
+        environment.await(OpenTransactions.forgetAll(index, snapshot, client));
 
-        assertThat(records.size()).isLessThan(TRANSACTION_COUNT << 10);
+        assertThat(snapshot.getRecords().size()).isLessThan(TRANSACTION_COUNT << 10);
+        assertThat(maxTableBytes).isLessThan(24L * JOURNAL_BYTES);
+        Index restored = new Index(client, new IndexCache(1 << 20, environment), "shards/0/", snapshot.getManifest());
+        restored.applyRecords(snapshot.getRecords());
+        for (Family family : List.of(Family.OPEN_TRANSACTIONS, Family.JOURNALS)) {
+            boolean hasEntry = environment.await(restored.read(
+                    view -> view.scan(family, new byte[0], Keys.getNamesEnd()).next()));
+            assertThat(hasEntry).as("%s", family).isFalse();
+        }
     }
 
     private IndexManifest writeJournals(int batchCount) {
