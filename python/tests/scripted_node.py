@@ -27,6 +27,8 @@ def parse_response(text: str) -> Response:
             response.failure.outcome_class, response.failure.code = 9, 900  # type: ignore[assignment]
         case "POSITION":
             response.log_status.log_position = int(flags[0])
+        case "VERSION":
+            response.snapshot.version = int(flags[0])
         case "SCHEMA":
             response.block_page.table.metadata = f"varve.table.v1\n{flags[0]}".encode()
         case "NO_OPERATION":
@@ -35,12 +37,6 @@ def parse_response(text: str) -> Response:
             pass
         case _:
             response.MergeFrom(create_failure_response(getattr(failures, name), f"Scripted {name}"))
-    if "clocks" in flags:
-        response.log_status.shard_time_us, response.log_status.time_ms = 0, 1_000_000
-        response.log_status.leader_time_ms = 2_000_000
-        response.log_status.epoch_clock.end_position = response.log_status.log_position
-    if "slow" in flags:
-        time.sleep(1)
     if "fenced" in flags:
         response.failure.log_position = 18
     if "unrecorded" in flags:

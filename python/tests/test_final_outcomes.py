@@ -1,7 +1,6 @@
 """Nothing commits after the outcome "cancelled"."""
 
 import asyncio
-import time
 
 import pytest
 from local_cluster import LocalCluster
@@ -9,6 +8,7 @@ from scripted_node import ScriptedNode
 
 import varve
 from varve._job import Job
+from varve.v1.service_pb2 import Request, Response
 
 
 def test_resolve_of_other_client_stops_call_that_has_sent_nothing(
@@ -29,29 +29,47 @@ def test_resolve_of_other_client_stops_call_that_has_sent_nothing(
     assert not database.get_table("events").append({"id": [1]}, idempotency_key="job").replayed
 
 
-def test_drop_carries_log_position_from_its_start(node: ScriptedNode) -> None:
-    node.scripts["drop_database"] = "NOT_LEADER RECEIPT"
+def test_drop_by_name_reads_its_target_once(node: ScriptedNode) -> None:
+    node.scripts.update(get_snapshot="VERSION+17 VERSION+99", drop_database="NOT_LEADER RECEIPT")
     with varve.connect(node.address) as client:
         client.drop_database("acme")
-    assert [request.log_position for request in node.requests["drop_database"]] == [17, 17]
+    assert [request.drop_database.observed_version for request in node.requests["drop_database"]] == [17, 17]
 
 
-def test_drop_carries_its_start_by_both_clocks_of_the_leader(node: ScriptedNode) -> None:
-    node.scripts.update(get_log_position="NOT_LEADER POSITION+17+clocks", drop_database="RECEIPT")
-    with varve.connect(node.address) as client:
-        client.drop_database("acme")
-    start = node.requests["drop_database"][0].run_start
-    assert start.shard_time_us < 0
-    assert start.time_ms == 1_000_000 - abs(start.shard_time_us) // 1000
-    assert start.leader_time_ms == start.time_ms + 1_000_000
+@pytest.mark.parametrize("exists", [False, True])
+def test_stalled_drop_by_name_spares_new_database(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, exists: bool
+) -> None:
+    name = varve.generate_request_id()
+    send_attempt = Job.send_attempt
+    with varve.connect(cluster.endpoints) as client, varve.connect(cluster.endpoints) as operator:
+
+        def replace_database() -> None:
+            if exists:
+                operator.drop_database(name)
+            operator.create_database(name)
+
+        async def send_after_replacement(job: Job, request: Request) -> Response:
+            monkeypatch.undo()
+            await asyncio.to_thread(replace_database)
+            return await send_attempt(job, request)
+
+        if exists:
+            operator.create_database(name)
+        monkeypatch.setattr(Job, "send_attempt", send_after_replacement)
+        with pytest.raises(varve.NotFoundError, match="did not exist during this call"):
+            client.drop_database(name)
+        assert operator.get_database(name).get_snapshot().version == int(exists)
 
 
-def test_drop_dates_its_start_by_a_second_read_after_a_slow_one(node: ScriptedNode) -> None:
-    node.scripts.update(get_log_position="POSITION+17+clocks+slow POSITION+99+clocks", drop_database="RECEIPT")
-    with varve.connect(node.address) as client:
-        client.drop_database("acme")
-    drop = node.requests["drop_database"][0]
-    assert drop.log_position == 17
-    assert 0 < drop.run_start.max_error_ms < 1000 <= -drop.run_start.shard_time_us // 1000
-    assert drop.run_start.epoch_clock.end_position == 99
-    assert drop.client_time_ms <= time.time_ns() // 1_000_000 - 1000
+def test_drop_of_observed_version_spares_new_database(cluster: LocalCluster) -> None:
+    name, request_id = varve.generate_request_id(), varve.generate_request_id()
+    with varve.connect(cluster.endpoints) as client:
+        observed_version = client.create_database(name).version
+        assert not client.drop_database(name, observed_version=observed_version, request_id=request_id).replayed
+        assert client.drop_database(name, request_id=request_id).replayed
+        new_version = client.create_database(name).version
+        with pytest.raises(varve.VersionConflictError):
+            client.drop_database(name, observed_version=observed_version)
+        assert client.drop_database(name, request_id=request_id).replayed
+        assert client.drop_database(name, observed_version=new_version).version == new_version

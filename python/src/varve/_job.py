@@ -33,7 +33,6 @@ _T = TypeVar("_T")
 _MAX_KNOWN_FENCE_COUNT = 10_000
 # The monotonic clocks of two hosts differ in rate by at most this factor.
 _MAX_CLOCK_RATIO = 1.001
-_MAX_START_ERROR_MS = 10
 
 # os.urandom releases the interpreter lock, which costs a thread switch in a busy client.
 _ID_RANDOM = random.Random()
@@ -152,7 +151,6 @@ class Job:
         self._keys = keys
         self._known_fence_position = 0 if idempotency_key is None else keys.get_known_fence(database, idempotency_key)
         self._start_time = time.monotonic()
-        self._start_wall_time_ms = time.time_ns() // 1_000_000
         self._run_start: RunStart | None = None
         self._log_position = 0
         self._has_attempt = False
@@ -164,9 +162,6 @@ class Job:
 
     async def run_mutation(self, request: Request) -> CommitResult:
         await self.begin_run()
-        if request.HasField("drop_database"):
-            request.client_time_ms = self._start_wall_time_ms
-            await self._date_removal()
         return await self.finish_run(request, await self.send_attempt(request))
 
     async def begin_run(self) -> None:
@@ -177,43 +172,23 @@ class Job:
                 message = "This client resolved the key before the call had read its log position"
                 raise self._create_uncertain_error(Failure(code=failures.SUPERSEDED, message=message))
 
-    async def _date_removal(self) -> None:
-        """After a slow read, the first position stays, but a faster reply dates the call more exactly (R19)."""
-        await self._fetch_log_position(is_removal=True)
-        first_start = self._run_start
-        if first_start is not None and first_start.max_error_ms > _MAX_START_ERROR_MS:
-            _, start = await self._read_log_status(is_removal=True)
-            if start is not None and start.max_error_ms < first_start.max_error_ms:
-                self._run_start = start
-
-    async def _fetch_log_position(self, *, is_removal: bool = False) -> None:
-        response, self._run_start = await self._read_log_status(is_removal=is_removal)
-        if response.HasField("failure"):
+    async def send_first_read(self, request: Request, accepted_code: int | None = None) -> Response:
+        """Sends a read that precedes the first attempt. Any failure but `accepted_code` ends the run."""
+        request.database = self.database
+        response = await self._send_request(request)
+        if response.HasField("failure") and response.failure.code != accepted_code:
             is_uncertain = self.is_repeatable and response.failure.outcome_class != failures.INVALID
             raise self._create_uncertain_error(response.failure) if is_uncertain else create_rejection(response.failure)
-        self._log_position = response.log_status.log_position
+        return response
 
-    async def _read_log_status(self, *, is_removal: bool) -> tuple[Response, RunStart | None]:
-        """Returns the response, and the start of this run on its clocks if it has any."""
-        wait_us = int((time.monotonic() - self._start_time) / _MAX_CLOCK_RATIO * 1e6)
-        read = GetLogPosition(for_removal=is_removal)
-        response = await self._send_request(Request(database=self.database, get_log_position=read))
-        status = response.log_status
-        if not status.HasField("shard_time_us"):
-            return response, None
-        elapsed_us = int((time.monotonic() - self._start_time) * _MAX_CLOCK_RATIO * 1e6)
-        start = RunStart(
-            shard_time_us=status.shard_time_us - elapsed_us, known_fence_position=self._known_fence_position
-        )
-        if status.HasField("time_ms"):
-            start.time_ms = status.time_ms - elapsed_us // 1000
-        if is_removal:
-            start.max_error_ms = (elapsed_us - wait_us) // 1000 + 1
-            if status.HasField("leader_time_ms"):
-                start.leader_time_ms = status.leader_time_ms - elapsed_us // 1000
-            if status.HasField("epoch_clock"):
-                start.epoch_clock.CopyFrom(status.epoch_clock)
-        return response, start
+    async def _fetch_log_position(self) -> None:
+        status = (await self.send_first_read(Request(get_log_position=GetLogPosition()))).log_status
+        self._log_position = status.log_position
+        if status.HasField("shard_time_us"):
+            elapsed_us = int((time.monotonic() - self._start_time) * _MAX_CLOCK_RATIO * 1e6)
+            self._run_start = RunStart(
+                shard_time_us=status.shard_time_us - elapsed_us, known_fence_position=self._known_fence_position
+            )
 
     async def run_step(self, step: Awaitable[_T]) -> _T:
         """Awaits a `step` other than the mutation. Its failure alone proves nothing about other runs."""

@@ -8,6 +8,7 @@ from typing import Self
 
 from varve._append import MetadataCache
 from varve._connection import Credentials, FilePath
+from varve._drop import drop_by_name
 from varve._router import Router
 from varve._runner import AsyncioRunner, Runner
 from varve._session import Session
@@ -43,9 +44,25 @@ class Client:
         return await self._run_mutation(name, request_id, timeout, Request(create_database=CreateDatabase()))
 
     async def drop_database(
-        self, name: str, *, request_id: str | None = None, timeout: float | None = None
+        self,
+        name: str,
+        *,
+        observed_version: int | None = None,
+        request_id: str | None = None,
+        timeout: float | None = None,
     ) -> CommitResult:
-        return await self._run_mutation(name, request_id, timeout, Request(drop_database=DropDatabase()))
+        """Drops the database that this call finds under `name`.
+
+        With `observed_version`, the latest version that the caller saw, it raises `VersionConflictError` if the name
+        has another database by now.
+        """
+        if observed_version is None:
+            job = self._runner.create_job(name, None, request_id, timeout)
+            return await self._runner.run_mutation(job, lambda: drop_by_name(job))
+        if observed_version < 0:
+            raise ValueError(f"observed_version is {observed_version}; expected at least 0")
+        request = Request(drop_database=DropDatabase(observed_version=observed_version))
+        return await self._run_mutation(name, request_id, timeout, request)
 
     async def close(self) -> None:
         """Waits for the pending calls, and closes the connections."""

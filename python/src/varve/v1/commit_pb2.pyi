@@ -160,39 +160,23 @@ class JobSummary(_message.Message):
     def __init__(self, arguments_digest: _Optional[bytes] = ..., result: _Optional[_Iterable[int]] = ..., inputs_digest: _Optional[bytes] = ...) -> None: ...
 
 class GetLogPosition(_message.Message):
-    __slots__ = ("for_upload", "for_removal", "confirmed")
+    __slots__ = ("for_upload", "confirmed")
     FOR_UPLOAD_FIELD_NUMBER: _ClassVar[int]
-    FOR_REMOVAL_FIELD_NUMBER: _ClassVar[int]
     CONFIRMED_FIELD_NUMBER: _ClassVar[int]
     for_upload: bool
-    for_removal: bool
     confirmed: bool
-    def __init__(self, for_upload: bool = ..., for_removal: bool = ..., confirmed: bool = ...) -> None: ...
+    def __init__(self, for_upload: bool = ..., confirmed: bool = ...) -> None: ...
 
 class LogStatus(_message.Message):
-    __slots__ = ("log_position", "upload_generation", "shard_time_us", "time_ms", "leader_time_ms", "epoch_clock")
+    __slots__ = ("log_position", "upload_generation", "shard_time_us")
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
-    TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    LEADER_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    EPOCH_CLOCK_FIELD_NUMBER: _ClassVar[int]
     log_position: int
     upload_generation: int
     shard_time_us: int
-    time_ms: int
-    leader_time_ms: int
-    epoch_clock: EpochClock
-    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ..., time_ms: _Optional[int] = ..., leader_time_ms: _Optional[int] = ..., epoch_clock: _Optional[_Union[EpochClock, _Mapping]] = ...) -> None: ...
+    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ...) -> None: ...
 
 class EpochClock(_message.Message):
-    __slots__ = ("start_position", "end_position", "start_shard_time_us", "start_time_ms")
-    START_POSITION_FIELD_NUMBER: _ClassVar[int]
-    END_POSITION_FIELD_NUMBER: _ClassVar[int]
-    START_SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
-    START_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    start_position: int
-    end_position: int
-    start_shard_time_us: int
-    start_time_ms: int
-    def __init__(self, start_position: _Optional[int] = ..., end_position: _Optional[int] = ..., start_shard_time_us: _Optional[int] = ..., start_time_ms: _Optional[int] = ...) -> None: ...
+    __slots__ = ()
+    def __init__(self) -> None: ...

@@ -38,20 +38,16 @@ class TagPage(_message.Message):
     def __init__(self, tags: _Optional[_Iterable[_Union[TagDescriptor, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
 
 class TagDescriptor(_message.Message):
-    __slots__ = ("name", "version", "create_time_ms", "log_position", "shard_time_us", "tag_id")
+    __slots__ = ("name", "version", "create_time_ms", "tag_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     CREATE_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
-    SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
     TAG_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     create_time_ms: int
-    log_position: int
-    shard_time_us: int
     tag_id: int
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., create_time_ms: _Optional[int] = ..., log_position: _Optional[int] = ..., shard_time_us: _Optional[int] = ..., tag_id: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., create_time_ms: _Optional[int] = ..., tag_id: _Optional[int] = ...) -> None: ...
 
 class Restore(_message.Message):
     __slots__ = ("version", "expected_version", "message")

@@ -217,24 +217,12 @@ class EpochPosition(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., epoch_suffix: _Optional[int] = ..., position: _Optional[int] = ..., shard_count: _Optional[int] = ...) -> None: ...
 
 class RunStart(_message.Message):
-    __slots__ = ("shard_time_us", "known_fence_position", "time_ms", "leader_time_ms", "max_error_ms", "known_creation_times_ms", "epoch_clock", "known_version")
+    __slots__ = ("shard_time_us", "known_fence_position")
     SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
     KNOWN_FENCE_POSITION_FIELD_NUMBER: _ClassVar[int]
-    TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    LEADER_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    MAX_ERROR_MS_FIELD_NUMBER: _ClassVar[int]
-    KNOWN_CREATION_TIMES_MS_FIELD_NUMBER: _ClassVar[int]
-    EPOCH_CLOCK_FIELD_NUMBER: _ClassVar[int]
-    KNOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
     shard_time_us: int
     known_fence_position: int
-    time_ms: int
-    leader_time_ms: int
-    max_error_ms: int
-    known_creation_times_ms: _containers.RepeatedScalarFieldContainer[int]
-    epoch_clock: _commit_pb2.EpochClock
-    known_version: int
-    def __init__(self, shard_time_us: _Optional[int] = ..., known_fence_position: _Optional[int] = ..., time_ms: _Optional[int] = ..., leader_time_ms: _Optional[int] = ..., max_error_ms: _Optional[int] = ..., known_creation_times_ms: _Optional[_Iterable[int]] = ..., epoch_clock: _Optional[_Union[_commit_pb2.EpochClock, _Mapping]] = ..., known_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, shard_time_us: _Optional[int] = ..., known_fence_position: _Optional[int] = ...) -> None: ...
 
 class JobContext(_message.Message):
     __slots__ = ("summary", "retries_conflicts")

@@ -1,43 +1,69 @@
 package io.varve.client;
 
-import io.varve.client.internal.call.RunOrigin;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.Requests;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.PolicyDescriptor;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.SetPolicy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Changes and lists policies. Each call blocks, and requires the admin permission on all databases. */
+/**
+ * Changes and lists policies. Each call blocks, and requires the admin permission on all databases.
+ *
+ * <p>A change first reads the log position of its shard. If another call then changes one of its settings before it applies, it throws
+ * {@link VersionConflictException}. {@link #withLogPositions} extends that check back to an earlier read.
+ */
 public final class ClusterPolicies {
     private final VarveClient client;
+    /** By shard. Empty if each change reads its own. */
+    private final List<Long> logPositions;
 
-    ClusterPolicies(VarveClient client) {
+    ClusterPolicies(VarveClient client, List<Long> logPositions) {
         this.client = client;
+        this.logPositions = List.copyOf(logPositions);
+    }
+
+    /** Returns the log position of each shard. They include every change that was acknowledged before this call. */
+    public List<Long> readLogPositions() {
+        return readLogPositions(selectShardHandles());
+    }
+
+    /**
+     * Returns a handle whose changes throw {@link VersionConflictException} if they would alter a setting that was changed after
+     * {@link #readLogPositions} returned {@code logPositions}.
+     */
+    public ClusterPolicies withLogPositions(List<Long> logPositions) {
+        int shardCount = client.getClusterStatus().shards().size();
+        checkArgument(
+                logPositions.size() == shardCount,
+                "Got %s log positions; expected one for each of the %s shards",
+                logPositions.size(),
+                shardCount);
+        checkArgument(Collections.min(logPositions) >= 0, "Log position %s is negative", Collections.min(logPositions));
+        return new ClusterPolicies(client, logPositions);
     }
 
     /** Changes the settings that {@code policy} has, and keeps the others. The policy outlives a drop of the database. */
     public void setPolicy(String database, Policy policy) {
-        startChange(
-                        client.getDatabase(database),
-                        SetPolicy.newBuilder().setSettings(policy.toMessage()).build())
-                .awaitResult();
+        changeDatabase(database, SetPolicy.newBuilder().setSettings(policy.toMessage()));
     }
 
     /** Removes the policy of {@code database}, if it has one. The policies of its prefixes then apply. */
     public void removePolicy(String database) {
-        startChange(
-                        client.getDatabase(database),
-                        SetPolicy.newBuilder().setRemove(true).build())
-                .awaitResult();
+        changeDatabase(database, SetPolicy.newBuilder().setRemove(true));
     }
 
     /**
@@ -76,18 +102,33 @@ public final class ClusterPolicies {
         return policies;
     }
 
+    private void changeDatabase(String database, SetPolicy.Builder change) {
+        Request.Builder request = Request.newBuilder().setSetPolicy(change);
+        if (!logPositions.isEmpty()) {
+            request.setLogPosition(logPositions.get(Requests.getShard(database, logPositions.size())));
+        }
+        client.getDatabase(database)
+                .startMutation(request, CommitResult::fromResponse)
+                .awaitResult();
+    }
+
     private void changeAllShards(SetPolicy change) {
-        Function<Database, Call<CommitResult>> sender = newSender(change);
         List<Database> shards = selectShardHandles();
+        // R33: a position that is read after a stall at an earlier shard would include the changes during that stall.
+        List<Long> positions = logPositions.isEmpty() ? readLogPositions(shards) : logPositions;
+        IntFunction<Call<CommitResult>> sender = shard -> shards.get(shard)
+                .startMutation(
+                        Request.newBuilder().setSetPolicy(change).setLogPosition(positions.get(shard)),
+                        CommitResult::fromResponse);
         // The first shard goes alone, so that its request id tells whether the call had any effect (P3).
         RequestId appliedId;
         try {
-            appliedId =
-                    RequestId.parse(sender.apply(shards.get(0)).awaitResult().requestId());
+            appliedId = RequestId.parse(sender.apply(0).awaitResult().requestId());
         } catch (UncertainOutcomeException e) {
             throw createPartialChangeError(shards, 0, e.request(), e);
         }
-        List<Call<CommitResult>> calls = shards.stream().skip(1).map(sender).toList();
+        List<Call<CommitResult>> calls =
+                IntStream.range(1, shards.size()).mapToObj(sender).toList();
         List<VarveException> errors = new ArrayList<>();
         for (Call<CommitResult> call : calls) {
             try {
@@ -102,22 +143,14 @@ public final class ClusterPolicies {
         }
     }
 
-    /** Returns a function that sends {@code change} to one shard, as a request that began now (R33). */
-    private Function<Database, Call<CommitResult>> newSender(SetPolicy change) {
-        Dispatcher dispatcher = client.getDatabase("policies").getDispatcher();
-        RunOrigin origin = dispatcher.operations().beginRun("", "");
-        long startMillis = dispatcher.environment().currentTimeMillis();
-        return shard -> {
-            RequestId id =
-                    RequestId.generate(startMillis, dispatcher.environment().getRandom());
-            Request.Builder request =
-                    Request.newBuilder().setRequestId(id.toString()).setSetPolicy(change);
-            return CompositeOperation.startCall(
-                    shard,
-                    () -> RequestIdentity.ofRequestId(id),
-                    operation -> operation.sendMutation(request, /* hasCallerId= */ false, origin),
-                    CommitResult::fromResponse);
-        };
+    private static List<Long> readLogPositions(List<Database> shards) {
+        List<Call<Long>> reads = shards.stream()
+                .map(shard -> shard.startRead(
+                        Request.newBuilder()
+                                .setGetLogPosition(GetLogPosition.newBuilder().setConfirmed(true)),
+                        response -> response.getLogStatus().getLogPosition()))
+                .toList();
+        return reads.stream().map(Call::awaitResult).toList();
     }
 
     private static VarveException createPartialChangeError(
@@ -130,10 +163,6 @@ public final class ClusterPolicies {
                 OutcomeClassifier.reportUncertain(
                                 Failures.newFailure(cause.getCode(), message).build())
                         .getFailure());
-    }
-
-    private static Call<CommitResult> startChange(Database database, SetPolicy change) {
-        return database.startMutation(Request.newBuilder().setSetPolicy(change), CommitResult::fromResponse);
     }
 
     /** Returns, for each shard, the handle of a name that hashes to it, because routing and the ledger work by name. */

@@ -271,17 +271,33 @@ public final class Database {
         return startCreateTag(tag, version, "").toFuture();
     }
 
-    /** Deletes {@code tag} and returns its version. A version below the expiry horizon expires with its last tag. */
+    /**
+     * Deletes the tag that this call finds under the name {@code tag}, and returns its version. A version below the expiry horizon
+     * expires with its last tag.
+     */
     public long deleteTag(String tag) {
-        return startDeleteTag(tag, "").awaitResult();
+        return startDeleteTag(selectTag(tag), "").awaitResult();
     }
 
     public long deleteTag(String tag, RequestId requestId) {
-        return startDeleteTag(tag, requestId.toString()).awaitResult();
+        return startDeleteTag(selectTag(tag), requestId.toString()).awaitResult();
     }
 
     public CompletableFuture<Long> deleteTagAsync(String tag) {
-        return startDeleteTag(tag, "").toFuture();
+        return startDeleteTag(selectTag(tag), "").toFuture();
+    }
+
+    /** Deletes {@code tag} only if it has the {@link TagInfo#id} {@code tagId}. Otherwise it throws {@link VersionConflictException}. */
+    public long deleteTag(String tag, long tagId) {
+        return startDeleteTag(selectTag(tag, tagId), "").awaitResult();
+    }
+
+    public long deleteTag(String tag, long tagId, RequestId requestId) {
+        return startDeleteTag(selectTag(tag, tagId), requestId.toString()).awaitResult();
+    }
+
+    public CompletableFuture<Long> deleteTagAsync(String tag, long tagId) {
+        return startDeleteTag(selectTag(tag, tagId), "").toFuture();
     }
 
     /** Lists the tags in name order. */
@@ -350,6 +366,13 @@ public final class Database {
     public ReleaseEstimate estimateDrop() {
         return ReleaseEstimate.fromPages(
                 listEstimatePages(EstimateRelease.newBuilder().setDrop(true)).toList());
+    }
+
+    /** Counts what {@link VarveClient#forceDropDatabase(String, long)} would remove, or throws its conflict. */
+    public ReleaseEstimate estimateDrop(long observedVersion) {
+        EstimateRelease.Builder estimate = EstimateRelease.newBuilder().setDrop(true);
+        estimate.getExpiryBuilder().setObservedVersion(checkVersion(observedVersion));
+        return ReleaseEstimate.fromPages(listEstimatePages(estimate).toList());
     }
 
     public CompletableFuture<ReleaseEstimate> estimateDropAsync() {
@@ -455,14 +478,24 @@ public final class Database {
         return startMutation(
                 Request.newBuilder().setRequestId(requestId).setCreateTag(create),
                 response -> new TagInfo(
-                        tag, version, CommitResult.fromResponse(response).commitTime()));
+                        tag,
+                        version,
+                        CommitResult.fromResponse(response).commitTime(),
+                        response.getReceipt().getTagId()));
     }
 
-    private Call<Long> startDeleteTag(String tag, String requestId) {
+    private static DeleteTag.Builder selectTag(String tag) {
+        return DeleteTag.newBuilder().setName(tag);
+    }
+
+    private static DeleteTag.Builder selectTag(String tag, long tagId) {
+        checkArgument(tagId > 0, "tagId is %s; expected the positive id of a tag", tagId);
+        return selectTag(tag).setTagId(tagId);
+    }
+
+    private Call<Long> startDeleteTag(DeleteTag.Builder deletion, String requestId) {
         return startMutation(
-                Request.newBuilder()
-                        .setRequestId(requestId)
-                        .setDeleteTag(DeleteTag.newBuilder().setName(tag)),
+                Request.newBuilder().setRequestId(requestId).setDeleteTag(deletion),
                 response -> response.getReceipt().getVersion());
     }
 

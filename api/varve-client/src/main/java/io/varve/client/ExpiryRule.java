@@ -34,9 +34,20 @@ public final class ExpiryRule {
         return new ExpiryRule(ExpireVersions.newBuilder().setMinAgeMs(age.toMillis()));
     }
 
+    /**
+     * Returns a rule for the database whose latest version the caller saw at {@code observedVersion}. It counts from that version,
+     * and never selects it or a later one. If the name has another database by then, the expiry throws {@link
+     * VersionConflictException}. Without this, an expiry reads the latest version itself.
+     */
+    public ExpiryRule withObservedVersion(long observedVersion) {
+        return new ExpiryRule(message.toBuilder().setObservedVersion(Database.checkVersion(observedVersion)));
+    }
+
     /** Returns a rule that selects no more than {@code estimate} counted, whatever has been committed since. */
     public ExpiryRule limitTo(ReleaseEstimate estimate) {
-        return new ExpiryRule(message.toBuilder().setMaxHorizon(estimate.horizon()));
+        ExpireVersions.Builder limited = message.toBuilder().setMaxHorizon(estimate.horizon());
+        estimate.observedVersion().ifPresent(limited::setObservedVersion);
+        return new ExpiryRule(limited);
     }
 
     ExpireVersions toMessage() {

@@ -16,7 +16,6 @@ import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.Objects;
@@ -102,6 +101,14 @@ public final class Job {
                 .orElse(List.of());
     }
 
+    /** Returns the {@link TagInfo#id} of the tag that the job created, or zero. */
+    public long getTagId() {
+        return state.getOutcome()
+                .getCommit()
+                .map(commit -> commit.getReceipt().getTagId())
+                .orElse(0L);
+    }
+
     /** Makes a later run with equal {@code arguments} return this run's result, even if it computes another mutation. */
     public void setArguments(List<String> arguments) {
         ByteString digest = computeDigest(arguments);
@@ -148,14 +155,21 @@ public final class Job {
 
     /** Drops the job's database. See {@link VarveClient#dropDatabase} and {@link VarveClient#forceDropDatabase}. */
     public CommitResult dropDatabase(boolean isForced) {
-        return VarveClient.startDrop(database, "", isForced).awaitResult();
+        return VarveClient.startDrop(database, "", VarveClient.newDrop(isForced))
+                .awaitResult();
+    }
+
+    /** Drops the job's database. See {@link VarveClient#dropDatabase(String, long)}. */
+    public CommitResult dropDatabase(boolean isForced, long observedVersion) {
+        return VarveClient.startDrop(database, "", VarveClient.newDrop(isForced, observedVersion))
+                .awaitResult();
     }
 
     /** Drops the job's database, or throws {@link VersionConflictException} if it has a version that {@code estimate} did not count. */
     public CommitResult dropDatabase(boolean isForced, ReleaseEstimate estimate) {
-        DropDatabase.Builder drop = DropDatabase.newBuilder().setForce(isForced).setMaxHorizon(estimate.horizon());
-        return database.startMutation(Request.newBuilder().setDropDatabase(drop), CommitResult::fromResponse)
-                .awaitResult();
+        DropDatabase.Builder drop = VarveClient.newDrop(isForced).setMaxHorizon(estimate.horizon());
+        estimate.observedVersion().ifPresent(drop::setObservedVersion);
+        return VarveClient.startDrop(database, "", drop).awaitResult();
     }
 
     /**

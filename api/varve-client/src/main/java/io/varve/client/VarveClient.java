@@ -94,39 +94,83 @@ public final class VarveClient implements AutoCloseable {
         return startCreate(getDatabase(name), requestId.toString()).toFuture();
     }
 
-    /** Removes a database and all of its versions. Its idempotency keys stay in use. */
+    /** Removes the database that this call finds under {@code name}, with all of its versions. Its idempotency keys stay in use. */
     public CommitResult dropDatabase(String name) {
-        return startDrop(getDatabase(name), "", false).awaitResult();
+        return startDrop(getDatabase(name), "", newDrop(false)).awaitResult();
     }
 
     /** Drops a database under a request id that the caller saved. */
     public CommitResult dropDatabase(String name, RequestId requestId) {
-        return startDrop(getDatabase(name), requestId.toString(), false).awaitResult();
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(false))
+                .awaitResult();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name) {
-        return startDrop(getDatabase(name), "", false).toFuture();
+        return startDrop(getDatabase(name), "", newDrop(false)).toFuture();
     }
 
     public CompletableFuture<CommitResult> dropDatabaseAsync(String name, RequestId requestId) {
-        return startDrop(getDatabase(name), requestId.toString(), false).toFuture();
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(false))
+                .toFuture();
+    }
+
+    /**
+     * Drops the database whose latest version the caller saw at {@code observedVersion}, even if it has later versions. If the name
+     * has another database by then, it throws {@link VersionConflictException}.
+     */
+    public CommitResult dropDatabase(String name, long observedVersion) {
+        return startDrop(getDatabase(name), "", newDrop(false, observedVersion)).awaitResult();
+    }
+
+    public CommitResult dropDatabase(String name, long observedVersion, RequestId requestId) {
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(false, observedVersion))
+                .awaitResult();
+    }
+
+    public CompletableFuture<CommitResult> dropDatabaseAsync(String name, long observedVersion) {
+        return startDrop(getDatabase(name), "", newDrop(false, observedVersion)).toFuture();
+    }
+
+    public CompletableFuture<CommitResult> dropDatabaseAsync(String name, long observedVersion, RequestId requestId) {
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(false, observedVersion))
+                .toFuture();
     }
 
     /** Like {@link #dropDatabase}, but deletes tags and aborts open transactions, which otherwise refuse the drop. */
     public CommitResult forceDropDatabase(String name) {
-        return startDrop(getDatabase(name), "", true).awaitResult();
+        return startDrop(getDatabase(name), "", newDrop(true)).awaitResult();
     }
 
     public CommitResult forceDropDatabase(String name, RequestId requestId) {
-        return startDrop(getDatabase(name), requestId.toString(), true).awaitResult();
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(true)).awaitResult();
     }
 
     public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name) {
-        return startDrop(getDatabase(name), "", true).toFuture();
+        return startDrop(getDatabase(name), "", newDrop(true)).toFuture();
     }
 
     public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name, RequestId requestId) {
-        return startDrop(getDatabase(name), requestId.toString(), true).toFuture();
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(true)).toFuture();
+    }
+
+    /** Like {@link #dropDatabase(String, long)}, but deletes tags and aborts open transactions. */
+    public CommitResult forceDropDatabase(String name, long observedVersion) {
+        return startDrop(getDatabase(name), "", newDrop(true, observedVersion)).awaitResult();
+    }
+
+    public CommitResult forceDropDatabase(String name, long observedVersion, RequestId requestId) {
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(true, observedVersion))
+                .awaitResult();
+    }
+
+    public CompletableFuture<CommitResult> forceDropDatabaseAsync(String name, long observedVersion) {
+        return startDrop(getDatabase(name), "", newDrop(true, observedVersion)).toFuture();
+    }
+
+    public CompletableFuture<CommitResult> forceDropDatabaseAsync(
+            String name, long observedVersion, RequestId requestId) {
+        return startDrop(getDatabase(name), requestId.toString(), newDrop(true, observedVersion))
+                .toFuture();
     }
 
     /** Sends one page for {@code varve backup restore}, and returns the index of the page that {@code name} needs next. */
@@ -172,7 +216,7 @@ public final class VarveClient implements AutoCloseable {
     }
 
     public ClusterPolicies getPolicies() {
-        return new ClusterPolicies(this);
+        return new ClusterPolicies(this, List.of());
     }
 
     /** Returns one node's view of the nodes and shard leaders. */
@@ -206,12 +250,17 @@ public final class VarveClient implements AutoCloseable {
                 CommitResult::fromResponse);
     }
 
-    static Call<CommitResult> startDrop(Database database, String requestId, boolean isForced) {
+    static DropDatabase.Builder newDrop(boolean isForced) {
+        return DropDatabase.newBuilder().setForce(isForced);
+    }
+
+    static DropDatabase.Builder newDrop(boolean isForced, long observedVersion) {
+        return newDrop(isForced).setObservedVersion(Database.checkVersion(observedVersion));
+    }
+
+    static Call<CommitResult> startDrop(Database database, String requestId, DropDatabase.Builder drop) {
         return database.startMutation(
-                Request.newBuilder()
-                        .setRequestId(requestId)
-                        .setDropDatabase(DropDatabase.newBuilder().setForce(isForced)),
-                CommitResult::fromResponse);
+                Request.newBuilder().setRequestId(requestId).setDropDatabase(drop), CommitResult::fromResponse);
     }
 
     private Call<ClusterStatus> startGetStatus() {

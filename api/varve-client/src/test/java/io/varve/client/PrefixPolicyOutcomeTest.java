@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.protocol.RequestHandler;
-import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.ClusterDescriptor;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -14,35 +13,29 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PrefixPolicyOutcomeTest {
     @Test
-    void requestsOfAllShardsHaveTheStartOfTheCall() {
+    void requestsOfAllShardsHavePositionsFromBeforeTheFirstChange() {
         ClusterDescriptor.Builder cluster = ClusterDescriptor.newBuilder().setClusterId("cluster");
         IntStream.range(0, 2).forEach(index -> cluster.addShardsBuilder());
         List<Request> changes = new CopyOnWriteArrayList<>();
         RequestHandler handler = request -> {
             Response.Builder response = Response.newBuilder().setCluster(cluster);
-            if (request.hasGetLogPosition()) {
-                response.getLogStatusBuilder().setShardTimeUs(0);
+            if (request.getGetLogPosition().getConfirmed()) {
+                response.getLogStatusBuilder().setLogPosition(7 + changes.size());
             } else if (request.hasSetPolicy()) {
                 changes.add(request);
                 response.getReceiptBuilder().setRequestId(request.getRequestId());
-                return new CompletableFuture<Response>().completeOnTimeout(response.build(), 50, TimeUnit.MILLISECONDS);
             }
             return CompletableFuture.completedFuture(response.build());
         };
         try (VarveClient client = VarveClient.connect(handler)) {
             client.getPolicies().removePrefixPolicy("acme");
         }
-        assertThat(changes.stream()
-                        .map(change -> RequestId.parse(change.getRequestId()).getIssueTimeMillis())
-                        .distinct())
-                .hasSize(1);
-        assertThat(changes).anyMatch(change -> change.getRunStart().getShardTimeUs() <= -50_000);
+        assertThat(changes).extracting(Request::getLogPosition).containsExactly(7L, 7L);
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.varve.protocol.v1.TableChange;
 import io.varve.protocol.v1.TablesUnchanged;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -30,6 +31,15 @@ public final class RequestValidator {
 
     /** Throws {@link IllegalArgumentException} with the offending value and its limit if {@code request} is invalid. */
     public static void validateRequest(Request request) {
+        validateArguments(request);
+        Requests.findMissingObservation(request).ifPresent(field -> {
+            throw new IllegalArgumentException(
+                    request.getOperationCase().name().toLowerCase(Locale.ROOT) + " requires " + field);
+        });
+    }
+
+    /** Like {@link #validateRequest}, for a request whose client has yet to read the target of a removal or a policy change. */
+    public static void validateArguments(Request request) {
         checkArgument(
                 request.getOperationCase() != Request.OperationCase.OPERATION_NOT_SET,
                 Releases.UNKNOWN_OPERATION_MESSAGE);
@@ -42,6 +52,7 @@ public final class RequestValidator {
         }
         if (kind == Requests.Kind.MUTATION || request.hasGetOutcome()) {
             validateIdentity(request);
+            checkArgument(request.getLogPosition() >= 0, "log_position %s is negative", request.getLogPosition());
         }
         switch (request.getOperationCase()) {
             case COMMIT -> validateCommit(request.getCommit());

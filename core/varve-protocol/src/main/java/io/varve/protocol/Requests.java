@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.varve.protocol.v1.ClusterDescriptor;
+import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.GetClusterStatus;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
@@ -13,6 +14,7 @@ import io.varve.protocol.v1.ShardFilter;
 import io.varve.protocol.v1.TableChange;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -228,5 +230,25 @@ public final class Requests {
     /** Returns whether {@code request} can remove versions permanently (R19). */
     public static boolean isRemoval(Request request) {
         return request.hasDropDatabase() || request.hasExpireVersions() || request.hasDeleteTag();
+    }
+
+    /** Returns the field in which a removal or a policy change must name what its caller saw (R19, R33), if it lacks that field. */
+    public static Optional<String> findMissingObservation(Request request) {
+        boolean isMissing = switch (request.getOperationCase()) {
+            case DROP_DATABASE -> request.getDropDatabase().getTargetCase() == DropDatabase.TargetCase.TARGET_NOT_SET;
+            case EXPIRE_VERSIONS -> !request.getExpireVersions().hasObservedVersion();
+            case DELETE_TAG -> request.getDeleteTag().getTagId() == 0;
+            case SET_POLICY -> !request.hasLogPosition();
+            default -> false;
+        };
+        if (!isMissing) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                switch (request.getOperationCase()) {
+                    case DELETE_TAG -> "tag_id, which create_tag and list_tags return";
+                    case SET_POLICY -> "log_position, from get_log_position with confirmed";
+                    default -> "observed_version, the latest version that get_snapshot returned";
+                });
     }
 }

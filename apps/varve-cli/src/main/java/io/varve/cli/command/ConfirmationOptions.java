@@ -47,7 +47,12 @@ public final class ConfirmationOptions {
                     .add("version_count", estimate.versionCount())
                     .add("tagged_version_count", estimate.taggedVersionCount())
                     .add("block_count", estimate.blockCount())
-                    .add("stored_bytes", estimate.storedBytes());
+                    .add("stored_bytes", estimate.storedBytes())
+                    .add(
+                            "observed_version",
+                            estimate.observedVersion().isPresent()
+                                    ? estimate.observedVersion().getAsLong()
+                                    : null);
         }
         Optional<Console> console = findConsole();
         // A replay removes nothing, and its database may be gone.

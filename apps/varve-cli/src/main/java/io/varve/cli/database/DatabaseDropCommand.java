@@ -3,8 +3,13 @@ package io.varve.cli.database;
 import io.varve.cli.command.ConfirmationOptions;
 import io.varve.cli.command.MutationCommand;
 import io.varve.cli.output.Fields;
+import io.varve.client.CommitResult;
+import io.varve.client.Database;
 import io.varve.client.Job;
+import io.varve.client.ReleaseEstimate;
 import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +24,12 @@ final class DatabaseDropCommand extends MutationCommand {
             names = "--force",
             description = "Deletes its tags and aborts its open transactions, which otherwise prevent the drop.")
     private boolean isForced;
+
+    @Option(
+            names = "--observed-version",
+            paramLabel = "N",
+            description = "The latest version that you saw. The drop fails if the name has another database by now.")
+    private @Nullable Long observedVersion;
 
     @Mixin
     private ConfirmationOptions confirmation = new ConfirmationOptions();
@@ -37,11 +48,17 @@ final class DatabaseDropCommand extends MutationCommand {
     protected Fields runMutation(Job job) throws IOException {
         confirmation.requireConfirmation();
         return confirmation.runConfirmed(
-                job,
-                job.getDatabase()::estimateDrop,
-                confirmed -> describeCommit(
-                        confirmed.isPresent()
-                                ? job.dropDatabase(isForced, confirmed.get())
-                                : job.dropDatabase(isForced)));
+                job, () -> estimateDrop(job.getDatabase()), confirmed -> describeCommit(dropDatabase(job, confirmed)));
+    }
+
+    private ReleaseEstimate estimateDrop(Database database) {
+        return observedVersion == null ? database.estimateDrop() : database.estimateDrop(observedVersion);
+    }
+
+    private CommitResult dropDatabase(Job job, Optional<ReleaseEstimate> confirmed) {
+        if (confirmed.isPresent()) {
+            return job.dropDatabase(isForced, confirmed.get());
+        }
+        return observedVersion == null ? job.dropDatabase(isForced) : job.dropDatabase(isForced, observedVersion);
     }
 }

@@ -39,6 +39,13 @@ public final class ExpireCommand extends MutationCommand {
             description = "Expires the versions that were replaced at least this long ago, such as 30d.")
     private @Nullable Duration minAge;
 
+    @Option(
+            names = "--observed-version",
+            paramLabel = "N",
+            description =
+                    "The latest version that you saw. The expiry counts from it and keeps it, and fails if the name has another database by now.")
+    private @Nullable Long observedVersion;
+
     @Mixin
     private ConfirmationOptions confirmation = new ConfirmationOptions();
 
@@ -62,7 +69,7 @@ public final class ExpireCommand extends MutationCommand {
                 "Exactly one of --before-version, --keep-versions and --older-than is required");
         confirmation.requireConfirmation();
         Database database = job.getDatabase();
-        ExpiryRule rule = createRule();
+        ExpiryRule rule = observedVersion == null ? createRule() : createRule().withObservedVersion(observedVersion);
         return confirmation.runConfirmed(
                 job,
                 () -> database.estimateExpiry(rule),

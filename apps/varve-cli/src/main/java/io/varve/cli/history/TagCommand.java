@@ -4,13 +4,16 @@ import io.varve.cli.command.MutationCommand;
 import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.SnapshotOptions;
 import io.varve.cli.output.Fields;
+import io.varve.client.Database;
 import io.varve.client.Job;
 import io.varve.client.TagInfo;
 import io.varve.client.VarveClient;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -23,7 +26,8 @@ public final class TagCommand {
         return new Fields()
                 .add("name", tag.name())
                 .add("version", tag.version())
-                .add("create_time", tag.createTime());
+                .add("create_time", tag.createTime())
+                .add("tag_id", tag.id());
     }
 
     @Command(name = "create", description = "Names a version.")
@@ -47,7 +51,7 @@ public final class TagCommand {
             long taggedVersion = snapshotOptions.runOnVersion(
                     job, List.of("tag", name), version -> job.getDatabase().createTag(name, version));
             return describeTag(new TagInfo(
-                    name, taggedVersion, job.getCommit().orElseThrow().commitTime()));
+                    name, taggedVersion, job.getCommit().orElseThrow().commitTime(), job.getTagId()));
         }
     }
 
@@ -73,6 +77,13 @@ public final class TagCommand {
         @Parameters(index = "1", paramLabel = "NAME", description = "The tag.")
         private String name = "";
 
+        @Option(
+                names = "--tag-id",
+                paramLabel = "ID",
+                description =
+                        "The id from 'tag create' or 'tag list'. The deletion fails if the tag has another by now.")
+        private @Nullable Long tagId;
+
         @Override
         protected String getDatabaseName() {
             return databaseName;
@@ -80,7 +91,8 @@ public final class TagCommand {
 
         @Override
         protected Fields runMutation(Job job) {
-            long version = job.getDatabase().deleteTag(name);
+            Database database = job.getDatabase();
+            long version = tagId == null ? database.deleteTag(name) : database.deleteTag(name, tagId);
             return new Fields().add("name", name).add("version", version);
         }
     }

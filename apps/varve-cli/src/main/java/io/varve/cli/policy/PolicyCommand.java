@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import io.varve.cli.command.ClusterOptions;
 import io.varve.cli.command.ReadCommand;
 import io.varve.cli.command.Subcommand;
@@ -13,6 +14,7 @@ import io.varve.client.Policy;
 import io.varve.client.PolicyInfo;
 import io.varve.client.VarveClient;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +28,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             PolicyCommand.SetCommand.class,
             PolicyCommand.ListCommand.class,
-            PolicyCommand.RemoveCommand.class
+            PolicyCommand.RemoveCommand.class,
+            PolicyCommand.PositionsCommand.class
         })
 public final class PolicyCommand {
     abstract static class ChangeCommand extends Subcommand {
@@ -39,17 +42,28 @@ public final class PolicyCommand {
                 description = "Instead of DB: each present or future database whose name starts with this.")
         private @Nullable String prefix;
 
+        @Option(
+                names = "--log-positions",
+                paramLabel = "N",
+                split = ",",
+                description =
+                        "The result of 'policy positions'. The change fails if a setting got another value since.")
+        private @Nullable List<Long> logPositions;
+
         @Mixin
         private ClusterOptions cluster = new ClusterOptions();
 
-        abstract void changePolicy(VarveClient client, String name, boolean isPrefix);
+        abstract void changePolicy(VarveClient client, ClusterPolicies policies, String name, boolean isPrefix);
 
         @Override
         protected final void runCommand() throws IOException {
             checkArgument((databaseName == null) != (prefix == null), "Expected either DB or --database-prefix");
             String name = requireNonNull(prefix == null ? databaseName : prefix);
             try (VarveClient client = cluster.openClient()) {
-                getInvocation().runChange(() -> changePolicy(client, name, prefix != null));
+                ClusterPolicies policies = logPositions == null
+                        ? client.getPolicies()
+                        : client.getPolicies().withLogPositions(logPositions);
+                getInvocation().runChange(() -> changePolicy(client, policies, name, prefix != null));
             }
             printResult(new Fields().add(prefix == null ? "database" : "database_prefix", name));
         }
@@ -61,14 +75,14 @@ public final class PolicyCommand {
         private PolicyOptions settings = new PolicyOptions();
 
         @Override
-        void changePolicy(VarveClient client, String name, boolean isPrefix) {
+        void changePolicy(VarveClient client, ClusterPolicies policies, String name, boolean isPrefix) {
             Policy policy = settings.toPolicy();
             if (isPrefix) {
-                client.getPolicies().setPrefixPolicy(name, policy);
+                policies.setPrefixPolicy(name, policy);
             } else {
                 // Fails for a misspelled name.
                 client.getDatabase(name).getSnapshot();
-                client.getPolicies().setPolicy(name, policy);
+                policies.setPolicy(name, policy);
             }
         }
     }
@@ -76,8 +90,7 @@ public final class PolicyCommand {
     @Command(name = "remove", description = "Removes a policy. Those of shorter prefixes then apply.")
     static final class RemoveCommand extends ChangeCommand {
         @Override
-        void changePolicy(VarveClient client, String name, boolean isPrefix) {
-            ClusterPolicies policies = client.getPolicies();
+        void changePolicy(VarveClient client, ClusterPolicies policies, String name, boolean isPrefix) {
             // Success for a misspelled name would hide that versions continue to expire.
             checkState(
                     policies.listPolicies().stream()
@@ -90,6 +103,17 @@ public final class PolicyCommand {
             } else {
                 policies.removePolicy(name);
             }
+        }
+    }
+
+    @Command(name = "positions", description = "Prints the log position of each shard, for --log-positions.")
+    static final class PositionsCommand extends ReadCommand {
+        @Override
+        protected void runRead(VarveClient client) throws IOException {
+            printResult(new Fields()
+                    .add(
+                            "log_positions",
+                            Joiner.on(',').join(client.getPolicies().readLogPositions())));
         }
     }
 

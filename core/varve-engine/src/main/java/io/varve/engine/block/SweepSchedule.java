@@ -52,7 +52,7 @@ public final class SweepSchedule {
 
     /** Returns a shard time by which the first sweep for all garbage so far is due. */
     public static long getSingleSweepMillis(Decision decision) {
-        return (decision.getShardTimeMillis() / SINGLE_SWEEP_WINDOW_MILLIS + 1) * SINGLE_SWEEP_WINDOW_MILLIS;
+        return (decision.getLeaseTimeMillis() / SINGLE_SWEEP_WINDOW_MILLIS + 1) * SINGLE_SWEEP_WINDOW_MILLIS;
     }
 
     /** Returns whether every sweep that was queued for {@code dueMillis} or earlier has succeeded. */
@@ -73,7 +73,7 @@ public final class SweepSchedule {
     /** The first sweep of a directory stays due while {@code mustWait} holds for it. */
     public static List<Sweep> findDueSweeps(Decision decision, Predicate<String> mustWait) {
         Cursor cursor =
-                decision.getView().scan(Family.SWEEPS, Keys.encode(0), Keys.encode(decision.getShardTimeMillis() + 1));
+                decision.getView().scan(Family.SWEEPS, Keys.encode(0), Keys.encode(decision.getLeaseTimeMillis() + 1));
         List<Sweep> sweeps = new ArrayList<>();
         while (sweeps.size() < MAX_DUE_SWEEPS && cursor.next()) {
             SweepEntry entry = SWEEPS.parseValue(cursor.getValue());
@@ -91,7 +91,7 @@ public final class SweepSchedule {
         if (sweepCount + 1 >= MAX_SWEEP_COUNT) {
             return false;
         }
-        long dueMillis = decision.getShardTimeMillis() + (interval.toMillis() << sweepCount);
+        long dueMillis = decision.getLeaseTimeMillis() + (interval.toMillis() << sweepCount);
         putSweep(
                 decision.getBatch(),
                 new Sweep(

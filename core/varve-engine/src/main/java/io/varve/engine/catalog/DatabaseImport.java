@@ -140,10 +140,8 @@ public final class DatabaseImport {
         database.setDropped(false)
                 .clearPendingImport()
                 .setImportPosition(decision.getLogPosition())
-                .setCreationTimeUs(decision.getShardTimeMicros())
-                .setCreationDowntimeMs(Removals.measureDowntimeMillis(decision))
-                .setImportTimeMs(decision.getWallTime().millis())
-                .setMaxImportTimeMs(decision.getWallTime().getMaxMillis());
+                .setImportVersion(database.getVersion())
+                .setCreationTimeUs(decision.getLeaderUptimeMicros());
         database.setUsage(Usage.importUsage(database.build(), pending));
         if (pending.hasDroppedEntry()) {
             KeyEntries.completeImport(decision, name, pending.getImportId());
@@ -183,7 +181,9 @@ public final class DatabaseImport {
                             .setLogPosition(decision.getLogPosition())
                             .build());
         }
-        database.setVersion(lastVersion).setNextBlockId(Math.max(database.getNextBlockId(), dropped.getNextBlockId()));
+        database.setVersion(lastVersion)
+                .setImportVersion(lastVersion + 1)
+                .setNextBlockId(Math.max(database.getNextBlockId(), dropped.getNextBlockId()));
         Restorer.publishRestore(decision, request, database, backupVersion, "Restore from a backup");
     }
 
@@ -322,6 +322,9 @@ public final class DatabaseImport {
                     : Versions.MANIFESTS.encodeValue(manifest.toBuilder()
                             .setLogPosition(decision.getLogPosition())
                             .build());
+        }
+        if (family == Family.TAGS) {
+            return Tags.importTag(decision, value);
         }
         if (!GarbageScan.BLOCK_FAMILIES.contains(family)) {
             return value;

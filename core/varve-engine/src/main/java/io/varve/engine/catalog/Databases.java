@@ -45,8 +45,7 @@ public final class Databases {
         DatabaseEntry.Builder database = DatabaseEntry.newBuilder()
                 .setVersion(version)
                 .setFirstVersion(version)
-                .setCreationTimeUs(decision.getShardTimeMicros())
-                .setCreationDowntimeMs(Removals.measureDowntimeMillis(decision))
+                .setCreationTimeUs(decision.getLeaderUptimeMicros())
                 .setUsage(UsageEntry.getDefaultInstance())
                 .setNextBlockId(previous == null ? 1 : previous.getNextBlockId());
         if (previous != null) {
@@ -60,12 +59,8 @@ public final class Databases {
     }
 
     public static Response dropDatabase(Decision decision, Request request, boolean hasOpenTransaction) {
-
-        DatabaseEntry stored = findEntry(decision.getView(), request.getDatabase());
-        DatabaseEntry database = stored != null && stored.hasPendingImport()
-                ? DatabaseImport.abandonImport(decision, request.getDatabase(), stored)
-                : getDatabase(decision.getView(), request.getDatabase());
         DropDatabase drop = request.getDropDatabase();
+        DatabaseEntry database = selectDropTarget(decision, request.getDatabase(), drop);
         if (drop.hasMaxHorizon() && !database.getDropped() && database.getVersion() >= drop.getMaxHorizon()) {
             throw newConflict(
                     FailureCode.VERSION_CONFLICT,
@@ -86,6 +81,18 @@ public final class Databases {
                 .setReceipt(newReceipt(
                         request, database.getVersion(), decision.getWallTime().millis()))
                 .build();
+    }
+
+    /** Returns the entry that {@code drop} marks as dropped, if the name still has what its caller saw (R19). */
+    private static DatabaseEntry selectDropTarget(Decision decision, String name, DropDatabase drop) {
+        DatabaseEntry stored = findEntry(decision.getView(), name);
+        if (drop.hasUnfinishedRestoreId() && stored != null && (stored.hasPendingImport() || !stored.getDropped())) {
+            Removals.checkRestoreId(name, stored, drop.getUnfinishedRestoreId());
+            return DatabaseImport.abandonImport(decision, name, stored);
+        }
+        DatabaseEntry database = getDatabase(decision.getView(), name);
+        Removals.checkObservedVersion(name, database, drop.getObservedVersion());
+        return database;
     }
 
     public static Response listDatabases(Query query, Request request) {
@@ -161,13 +168,14 @@ public final class Databases {
     /** Returns the entry of an existing database, or fails with {@code DATABASE_NOT_FOUND}. */
     public static DatabaseEntry getDatabase(IndexView view, String name) {
         DatabaseEntry database = findEntry(view, name);
+        if (database != null && database.hasPendingImport()) {
+            throw new FailureException(Failures.newFailure(
+                            FailureCode.DATABASE_NOT_FOUND,
+                            "Database '" + name + "' does not exist; its name has an unfinished restore from a backup")
+                    .setUnfinishedRestoreId(database.getPendingImport().getImportId()));
+        }
         if (database == null || database.getDropped()) {
-            throw new FailureException(
-                    FailureCode.DATABASE_NOT_FOUND,
-                    "Database '" + name + "' does not exist"
-                            + (database != null && database.hasPendingImport()
-                                    ? "; its name has an unfinished restore from a backup"
-                                    : ""));
+            throw new FailureException(FailureCode.DATABASE_NOT_FOUND, "Database '" + name + "' does not exist");
         }
         return database;
     }

@@ -68,7 +68,7 @@ final class Downtime {
                     decision.getBatch(),
                     Keys.append(KEY, decision.getLogPosition()),
                     Counter.newBuilder()
-                            .setValue(decision.getShardTimeMillis() + entry.getDowntimeMs())
+                            .setValue(decision.getLeaseTimeMillis() + entry.getDowntimeMs())
                             .build());
         }
         if (saved.hasOffsets() || entry.hasOffsets()) {
@@ -82,7 +82,7 @@ final class Downtime {
     }
 
     private static ClockOffsets computeOffsets(Decision decision, HostUptime uptime) {
-        long shardMillis = TimeUnit.MICROSECONDS.toMillis(decision.getShardTimeMicros());
+        long shardMillis = TimeUnit.MICROSECONDS.toMillis(decision.getLeaderUptimeMicros());
         return ClockOffsets.newBuilder()
                 .setBootId(uptime.bootId())
                 .setUptimeMs(uptime.millis() - shardMillis)

@@ -100,7 +100,7 @@ public final class ErasureQueue {
                 decision.getBatch(),
                 encodeKey(database, firstPosition),
                 ErasureEntry.newBuilder()
-                        .setReleaseTimeMs(decision.getShardTimeMillis())
+                        .setReleaseTimeMs(decision.getLeaseTimeMillis())
                         .build());
     }
 

@@ -16,7 +16,6 @@ import io.varve.protocol.v1.Response;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Expires versions, and counts what an expiry or a drop would release. */
@@ -27,15 +26,10 @@ public final class Expiry {
 
     /** Raises the expiry horizon, at most to the head and to {@code minBaseVersion} of the open transactions. */
     public static Response expireVersions(Decision decision, Request request, OptionalLong minBaseVersion) {
-
         String name = request.getDatabase();
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
-        long beforeVersion = resolveRule(
-                decision.getView(),
-                decision.getWallTime(),
-                () -> Removals.findLatestVersion(decision, request, database),
-                request,
-                request.getExpireVersions());
+        long beforeVersion =
+                resolveRule(decision.getView(), decision.getWallTime(), request, request.getExpireVersions());
         long horizon = computeHorizon(database, beforeVersion, minBaseVersion);
         if (horizon > Retention.getHorizon(database)) {
             Databases.putDatabase(decision, name, database.toBuilder().setExpiryHorizon(horizon));
@@ -53,15 +47,22 @@ public final class Expiry {
         String name = request.getDatabase();
         EstimateRelease estimate = request.getEstimateRelease();
         DatabaseEntry stored = Databases.findEntry(view, name);
-        if (estimate.getDrop() && stored != null && stored.hasPendingImport()) {
+        if (estimate.getDrop()
+                && !estimate.getExpiry().hasObservedVersion()
+                && stored != null
+                && stored.hasPendingImport()) {
             // An unfinished restore has no version yet.
             return Response.newBuilder()
                     .setReleaseEstimate(ReleaseEstimatePage.getDefaultInstance())
                     .build();
         }
         DatabaseEntry before = Databases.getDatabase(view, name);
+        ExpireVersions.Builder rule = estimate.getExpiry().toBuilder();
+        if (!rule.hasObservedVersion()) {
+            rule.setObservedVersion(before.getVersion());
+        }
         long beforeVersion = estimate.hasExpiry()
-                ? resolveRule(view, query.getWallTime(), before::getVersion, request, estimate.getExpiry())
+                ? resolveRule(view, query.getWallTime(), request, rule.build())
                 : estimate.getBeforeVersion();
         long horizon =
                 estimate.getDrop() ? before.getVersion() + 1 : computeHorizon(before, beforeVersion, minBaseVersion);
@@ -77,6 +78,7 @@ public final class Expiry {
                 garbage.entries().stream().filter(current::isNeeded).toList());
         ReleaseEstimatePage.Builder page = ReleaseEstimatePage.newBuilder()
                 .setHorizon(horizon)
+                .setObservedVersion(rule.getObservedVersion())
                 .setVersionCount(new Retention(view, name, before).countVersions() - remaining.countVersions())
                 .setTaggedVersionCount(remaining.getVersionsBelowHorizon().size())
                 .setBlockCount(locations.size())
@@ -87,19 +89,12 @@ public final class Expiry {
     }
 
     /** Returns the lowest version that {@code rule} keeps. */
-    private static long resolveRule(
-            IndexView view, @Nullable WallTime now, LongSupplier latestVersion, Request request, ExpireVersions rule) {
+    private static long resolveRule(IndexView view, @Nullable WallTime now, Request request, ExpireVersions rule) {
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
-        if (rule.hasMaxHorizon() && rule.getMaxHorizon() < database.getFirstVersion()) {
-            throw Databases.newConflict(
-                    FailureCode.VERSION_CONFLICT,
-                    request.getDatabase(),
-                    database,
-                    "it was created after the expiry was estimated");
-        }
+        Removals.checkObservedVersion(request.getDatabase(), database, rule.getObservedVersion());
         long beforeVersion = switch (rule.getRuleCase()) {
             case BEFORE_VERSION, RULE_NOT_SET -> rule.getBeforeVersion();
-            case KEPT_VERSION_COUNT -> latestVersion.getAsLong() - rule.getKeptVersionCount() + 1;
+            case KEPT_VERSION_COUNT -> rule.getObservedVersion() - rule.getKeptVersionCount() + 1;
             case MIN_AGE_MS -> {
                 long nowMillis =
                         now == null ? request.getClientTimeMs() : getMinTimeMillis(now, request.getClientTimeMs());
@@ -110,7 +105,9 @@ public final class Expiry {
                         LogDelays.findVisibleTime(view, nowMillis - rule.getMinAgeMs()));
             }
         };
-        return rule.hasMaxHorizon() ? Math.min(beforeVersion, rule.getMaxHorizon()) : beforeVersion;
+        // R19: a version that the caller has not seen may be one that it would have kept.
+        long observedBound = Math.min(beforeVersion, rule.getObservedVersion());
+        return rule.hasMaxHorizon() ? Math.min(observedBound, rule.getMaxHorizon()) : observedBound;
     }
 
     /** Returns the lowest reading of all clocks (R15), or fails with {@code CLOCK_SKEW}. */

@@ -20,7 +20,7 @@ final class NameChanges {
                 .setVersion(database.getVersion())
                 .setTimeMs(decision.getWallTime().millis())
                 .setLogPosition(decision.getLogPosition())
-                .setShardTimeUs(decision.getShardTimeMicros()));
+                .setShardTimeUs(decision.getLeaderUptimeMicros()));
         if (database.getNameChangesCount() > MAX_COUNT) {
             // The oldest entry now stands for all changes up to its time.
             database.removeNameChanges(0).getNameChangesBuilder(0).clearVersion();

@@ -15,7 +15,10 @@ import io.varve.protocol.v1.SetPolicy;
 import java.util.Map;
 import java.util.Objects;
 
-/** Keeps a delayed policy change from overwriting a later one (R33). The records outlive a removal of their policy. */
+/**
+ * Keeps a delayed policy change from overwriting one that its caller did not see (R33). Each setting has a record with the log
+ * position of its last change, which outlives a removal of the policy.
+ */
 final class PolicyChanges {
     private static final StateFamily<SettingChange> CHANGES =
             new StateFamily<>(Family.POLICIES, SettingChange.parser());
@@ -24,18 +27,20 @@ final class PolicyChanges {
 
     private PolicyChanges() {}
 
-    /** Records the settings that {@code request} names, or refuses it if one got another value after its call began. */
+    /** Records the settings that {@code request} names, or refuses it if one got another value after its log position. */
     static void recordChange(Decision decision, Request request, byte[] policyKey, PolicySettings current) {
+        long observedPosition = request.getLogPosition();
+        if (observedPosition >= decision.getLogPosition()) {
+            throw new FailureException(
+                    FailureCode.VERSION_CONFLICT,
+                    "log_position is %d, but the log of this shard ends at position %d"
+                            .formatted(observedPosition, decision.getLogPosition() - 1));
+        }
         SetPolicy change = request.getSetPolicy();
         Map<FieldDescriptor, Object> values =
                 change.getRemove() ? Map.of() : change.getSettings().getAllFields();
-        // With the issue time, consecutive changes pass even if their caller's clock is behind.
         SettingChange record = SettingChange.newBuilder()
                 .setLogPosition(decision.getLogPosition())
-                .setShardTimeUs(decision.getShardTimeMicros())
-                .setDowntimeMs(Removals.measureDowntimeMillis(decision))
-                .setLeaderTimeMs(decision.getWallTime().getMaxMillis())
-                .setTimeMs(Math.min(decision.getWallTime().millis(), Removals.getStartMillis(request)))
                 .build();
         for (FieldDescriptor setting : PolicySettings.getDescriptor().getFields()) {
             if (!change.getRemove() && !values.containsKey(setting)) {
@@ -44,21 +49,13 @@ final class PolicyChanges {
             byte[] key = Keys.append(Bytes.concat(KEY_PREFIX, policyKey), setting.getNumber());
             SettingChange last = CHANGES.get(decision.getView(), key);
             if (last != null
+                    && last.getLogPosition() > observedPosition
                     && !Objects.equals(
-                            values.get(setting), current.getAllFields().get(setting))
-                    && (Removals.precedesCreation(decision, request, last.getLogPosition(), last.getTimeMs())
-                            || Removals.hasLatePosition(
-                                    decision,
-                                    request,
-                                    last.getLogPosition(),
-                                    last.getShardTimeUs(),
-                                    last.getDowntimeMs(),
-                                    last.getTimeMs(),
-                                    last.getLeaderTimeMs()))) {
+                            values.get(setting), current.getAllFields().get(setting))) {
                 throw new FailureException(
                         FailureCode.VERSION_CONFLICT,
-                        "Policy setting " + setting.getName() + " was changed after this call began"
-                                + Removals.getClockAdvice(request));
+                        "Another call changed policy setting %s at log position %d, after position %d, which this call saw"
+                                .formatted(setting.getName(), last.getLogPosition(), observedPosition));
             }
             CHANGES.put(decision.getBatch(), key, record);
         }

@@ -22,9 +22,9 @@ public final class Restorer {
         }
         new Retention(decision.getView(), name, database).checkRetained(restore.getVersion());
         PreparedCommits.undoIfPresent(decision, name, database);
+        DatabaseEntry.Builder restored = database.toBuilder().setImportVersion(Removals.getImportVersion(database));
         return Response.newBuilder()
-                .setReceipt(publishRestore(
-                        decision, request, database.toBuilder(), restore.getVersion(), restore.getMessage()))
+                .setReceipt(publishRestore(decision, request, restored, restore.getVersion(), restore.getMessage()))
                 .build();
     }
 

@@ -63,7 +63,9 @@ public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
                 Request expiry = Request.newBuilder()
                         .setDatabase(name)
                         .setClientTimeMs(decision.getWallTime().nodeMillis())
-                        .setExpireVersions(ExpireVersions.newBuilder().setMinAgeMs(policy.getRetentionMs()))
+                        .setExpireVersions(ExpireVersions.newBuilder()
+                                .setMinAgeMs(policy.getRetentionMs())
+                                .setObservedVersion(database.getVersion()))
                         .build();
                 long maxHorizon = Math.min(
                         minBaseVersions.apply(name).orElse(database.getVersion()),
@@ -81,12 +83,12 @@ public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
             return database.getVersion();
         }
         // The next leader would otherwise continue from the last write of an idle shard.
-        ShardCounter.CLOCK.set(decision.getBatch(), decision.getShardTimeMillis());
+        ShardCounter.CLOCK.set(decision.getBatch(), decision.getLeaseTimeMillis());
         long version = CommitTimes.findVersionByShardClock(
                 decision.getView(),
                 name,
                 database,
-                decision.getShardTimeMillis() + Downtime.getSavedMillis(decision.getView()) - policy.getRetentionMs());
+                decision.getLeaseTimeMillis() + Downtime.getSavedMillis(decision.getView()) - policy.getRetentionMs());
         if (version <= Retention.getHorizon(database)) {
             return version;
         }
@@ -99,7 +101,7 @@ public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
     /** A version without a shard time ages from its restore from a backup, or else from the first call that finds it. */
     private static long measureMinAgeMillis(Decision decision, DatabaseEntry database, ManifestHeader header) {
         long nowMicros =
-                decision.getShardTimeMicros() + TimeUnit.MILLISECONDS.toMicros(Downtime.measureMillis(decision));
+                decision.getLeaderUptimeMicros() + TimeUnit.MILLISECONDS.toMicros(Downtime.measureMillis(decision));
         long ageMicros = 0;
         if (Math.max(header.getLogPosition(), database.getImportPosition())
                 < ShardCounter.AGE_REFERENCE_POSITION.get(decision.getView())) {
@@ -109,7 +111,7 @@ public record RetentionPass(long startMillis, long endMillis, boolean isFirst) {
             ShardCounter.AGE_REFERENCE_TIME.set(decision.getBatch(), nowMicros);
         }
         if (database.hasCreationTimeUs() && header.getLogPosition() <= database.getImportPosition()) {
-            ageMicros = Math.max(ageMicros, decision.getShardTimeMicros() - database.getCreationTimeUs());
+            ageMicros = Math.max(ageMicros, decision.getLeaderUptimeMicros() - database.getCreationTimeUs());
         }
         return TimeUnit.MICROSECONDS.toMillis(ageMicros);
     }

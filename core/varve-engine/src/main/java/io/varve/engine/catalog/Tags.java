@@ -1,6 +1,7 @@
 package io.varve.engine.catalog;
 
 import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import io.varve.engine.format.Counter;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.TagRecord;
@@ -14,6 +15,7 @@ import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Limits;
+import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -53,12 +55,14 @@ public final class Tags {
         TagDescriptor tag = TagDescriptor.newBuilder()
                 .setName(create.getName())
                 .setVersion(create.getVersion())
-                .setLogPosition(decision.getLogPosition())
-                .setShardTimeUs(decision.getShardTimeMicros())
+                .setTagId(decision.getLogPosition())
                 .setCreateTimeMs(decision.getWallTime().millis())
                 .build();
         TAGS.put(decision.getBatch(), key, tag);
-        return updateCounts(decision, request, database, tag.getVersion(), 1);
+        CommitReceipt.Builder receipt = updateCounts(decision, request, database, tag.getVersion(), 1);
+        return Response.newBuilder()
+                .setReceipt(receipt.setTagId(tag.getTagId()))
+                .build();
     }
 
     public static Response deleteTag(Decision decision, Request request) {
@@ -66,12 +70,30 @@ public final class Tags {
         DatabaseEntry database = Databases.getDatabase(decision.getView(), name);
         TagDescriptor tag = getTag(
                 decision.getView(), name, database, request.getDeleteTag().getName());
-        Removals.checkTag(decision, request, database, tag);
+        Removals.checkTagId(name, database, tag, request.getDeleteTag().getTagId());
         decision.getBatch().delete(Family.TAGS, encodeKey(name, database, tag.getName()));
         if (tag.getVersion() < Retention.getHorizon(database)) {
             ReleaseQueue.addDatabase(decision, name);
         }
-        return updateCounts(decision, request, database, tag.getVersion(), -1);
+        return Response.newBuilder()
+                .setReceipt(updateCounts(decision, request, database, tag.getVersion(), -1))
+                .build();
+    }
+
+    /** Returns the replayed {@code response} to a tag's creation with that tag's id, which a receipt from before format 3 lacks. */
+    public static Response addMissingTagId(Response response) {
+        return response.hasReceipt() && response.getReceipt().getTagId() == 0
+                ? response.toBuilder()
+                        .setReceipt(response.getReceipt().toBuilder().setTagId(CatalogRecords.LEGACY_TAG_ID))
+                        .build()
+                : response;
+    }
+
+    /** Returns a tag of a backup with a new id, because its own is a position of another log or of a dropped database. */
+    static ByteString importTag(Decision decision, ByteString value) {
+        return TAGS.encodeValue(TAGS.parseValue(value).toBuilder()
+                .setTagId(decision.getLogPosition())
+                .build());
     }
 
     public static Response listTags(Query query, Request request) {
@@ -123,7 +145,7 @@ public final class Tags {
         return versions;
     }
 
-    private static Response updateCounts(
+    private static CommitReceipt.Builder updateCounts(
             Decision decision, Request request, DatabaseEntry database, long version, int delta) {
         byte[] key = Versions.encodeKey(request.getDatabase(), version);
         Counter previous = TAG_COUNTS.get(decision.getView(), key);
@@ -138,10 +160,7 @@ public final class Tags {
         }
         Databases.putDatabase(
                 decision, request.getDatabase(), database.toBuilder().setTagCount(database.getTagCount() + delta));
-        return Response.newBuilder()
-                .setReceipt(Databases.newReceipt(
-                        request, version, decision.getWallTime().millis()))
-                .build();
+        return Databases.newReceipt(request, version, decision.getWallTime().millis());
     }
 
     /** The first version separates the tags of a dropped database from those of its successor. */

@@ -23,6 +23,7 @@ import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.SnapshotDescriptor;
+import io.varve.protocol.v1.TagDescriptor;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Collections;
@@ -47,12 +48,10 @@ public final class Versions {
             case VERSION -> describeSnapshot(getHeader(query, name, selector.getVersion()));
             case AS_OF_TIME_MS -> describeSnapshot(findByTime(query, name, selector.getAsOfTimeMs()));
             case AS_OF_AGE_MS -> findByAge(query, name, Integer.toUnsignedLong(selector.getAsOfAgeMs()));
-            case TAG ->
-                describeSnapshot(getHeader(
-                        query,
-                        name,
-                        Tags.getTag(query.getView(), name, getHead(query, name), selector.getTag())
-                                .getVersion()));
+            case TAG -> {
+                TagDescriptor tag = Tags.getTag(query.getView(), name, getHead(query, name), selector.getTag());
+                yield describeSnapshot(getHeader(query, name, tag.getVersion())).setTagId(tag.getTagId());
+            }
             case SELECTOR_NOT_SET -> {
                 DatabaseEntry head = getHead(query, name);
                 yield SnapshotDescriptor.newBuilder()
@@ -87,10 +86,10 @@ public final class Versions {
 
     /** Stores the manifest of the version that {@code decision} creates. */
     static void putNewManifest(Decision decision, String name, Manifest manifest) {
-        ManifestRecord record = CallOrder.addClockReadings(decision, CatalogRecords.toRecord(manifest));
+        ManifestRecord record = CatalogRecords.toRecord(manifest);
         if (!decision.getWallTime().hasStoreClock()) {
             record = record.toBuilder()
-                    .setShardTimeMs(decision.getShardTimeMillis() + Downtime.measureMillis(decision))
+                    .setShardTimeMs(decision.getLeaseTimeMillis() + Downtime.measureMillis(decision))
                     .build();
         }
         decision.getBatch().put(Family.MANIFESTS, encodeKey(name, manifest.getVersion()), record);

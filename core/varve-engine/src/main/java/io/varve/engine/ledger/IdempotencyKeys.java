@@ -58,7 +58,7 @@ final class IdempotencyKeys {
     static long recordFence(Decision decision, String database, String key, String exemptOwner) {
         KeyEntry.Builder fence = KeyEntry.newBuilder()
                 .setFencePosition(decision.getLogPosition())
-                .setFenceTimeUs(decision.getShardTimeMicros())
+                .setFenceTimeUs(decision.getLeaderUptimeMicros())
                 .setExemptOwner(exemptOwner);
         KeyEntries.putFence(decision, database, key, fence);
         return fence.getFencePosition();

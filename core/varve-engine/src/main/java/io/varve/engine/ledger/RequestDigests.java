@@ -183,7 +183,7 @@ public final class RequestDigests {
             stream.putByteArray(stage.getTransaction().toByteArray())
                     .putInt(stage.getBatch().getIndex());
         } else {
-            stream.putByteArray(clearMaxHorizon(request.toBuilder())
+            stream.putByteArray(clearObservations(request.toBuilder())
                     .clearRunStart()
                     .clearRequestId()
                     .clearLogPosition()
@@ -198,12 +198,14 @@ public final class RequestDigests {
         return BlockCodec.encodeHash(stream.get());
     }
 
-    /** A repeated command has another estimate, or none. */
-    private static Request.Builder clearMaxHorizon(Request.Builder request) {
+    /** A repeated command reads its target again, and has another estimate or none. It is still the same request. */
+    private static Request.Builder clearObservations(Request.Builder request) {
         if (request.hasDropDatabase()) {
-            request.getDropDatabaseBuilder().clearMaxHorizon();
+            request.getDropDatabaseBuilder().clearMaxHorizon().clearTarget();
         } else if (request.hasExpireVersions()) {
-            request.getExpireVersionsBuilder().clearMaxHorizon();
+            request.getExpireVersionsBuilder().clearMaxHorizon().clearObservedVersion();
+        } else if (request.hasDeleteTag()) {
+            request.getDeleteTagBuilder().clearTagId();
         }
         return request;
     }

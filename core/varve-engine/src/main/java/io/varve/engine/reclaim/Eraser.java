@@ -87,7 +87,7 @@ public final class Eraser {
                         .thenApply(items::addAll))
                 .thenCompose(ignored -> context.stateMachine()
                         .decide(decision -> new ShardProgress(
-                                decision.getShardTimeMillis(),
+                                decision.getLeaseTimeMillis(),
                                 decision.getLogPosition() - ShardCounter.REPACKED_POSITION.get(decision.getView()),
                                 ShardCounter.SEGMENT_DELETION_TIME.get(decision.getView()))))
                 .thenCompose(progress -> {

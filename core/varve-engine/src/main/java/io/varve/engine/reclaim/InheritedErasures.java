@@ -31,7 +31,7 @@ public final class InheritedErasures {
         if (ErasureQueue.listItems(view, null, 1).isEmpty()) {
             return Optional.empty();
         }
-        long nowMillis = decision.getShardTimeMillis();
+        long nowMillis = decision.getLeaseTimeMillis();
         long firstStartMillis = ShardCounter.SEGMENT_WAIT_TIME.get(view);
         if (firstStartMillis <= ShardCounter.SEGMENT_DELETION_TIME.get(view)) {
             firstStartMillis = nowMillis;

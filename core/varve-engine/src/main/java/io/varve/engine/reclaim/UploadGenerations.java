@@ -81,7 +81,7 @@ public final class UploadGenerations {
         loadGeneration(view);
         long generation = ShardCounter.UPLOAD_GENERATION.get(view);
         long horizon = ShardCounter.UPLOAD_HORIZON.get(view);
-        long nowMillis = decision.getShardTimeMillis();
+        long nowMillis = decision.getLeaseTimeMillis();
         long nextGeneration = usedGeneration == generation ? generation + 1 : generation;
         if (horizon == nextGeneration || nowMillis - ShardCounter.UPLOAD_ROTATION_TIME.get(view) < rotationMillis) {
             return generation;

@@ -20,7 +20,6 @@ import io.varve.engine.state.StateMachine;
 import io.varve.engine.state.WallTime;
 import io.varve.engine.stream.StreamChannel;
 import io.varve.protocol.runtime.Environment;
-import io.varve.protocol.v1.EpochClock;
 import io.varve.protocol.v1.LogStatus;
 import java.util.List;
 import java.util.OptionalLong;
@@ -56,7 +55,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Epoch.class);
 
     private final EpochId id;
-    private final EpochClock epochClock;
+    private final long startPosition;
+    private final long startMicros;
     private final ShardLog log;
     private final Index index;
     private final LogWriter writer;
@@ -101,13 +101,9 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.packer = new Packer(shardLog, writer, index, start.blocks());
         this.clock = new ShardClock(log.store().getEnvironment(), saved.time(), writer::getOldestWriteNanos);
         this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
-        long startMicros = clock.getUptimeMicros();
+        this.startMicros = clock.getUptimeMicros();
+        this.startPosition = start.position();
         WallTime startTime = wallClock.readTime(OptionalLong.empty());
-        this.epochClock = EpochClock.newBuilder()
-                .setStartPosition(start.position())
-                .setStartShardTimeUs(startMicros)
-                .setStartTimeMs(startTime.millis())
-                .build();
         this.durability = new DurabilityRecorder(start, saved, startTime.getMaxMillis());
         this.readLease = new ReadLease(log.store().getEnvironment(), ReadLease.LEADER_DURATION_NANOS);
         readLease.recordProof(start.takeoverStart());
@@ -150,16 +146,13 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     }
 
     Decision newDecision(IndexView view, OptionalLong clientTimeMillis) {
-        // Before the time of day, so that a pause between the readings dates no call too early (R19).
-        long uptimeMicros = clock.getUptimeMicros();
         return new Decision(
                 view,
                 writer.getAppendedPosition() + 1,
                 packer.getOpenPack(),
                 wallClock.readTime(clientTimeMillis),
                 clock.getTimeMillis(),
-                uptimeMicros,
-                epochClock,
+                clock.getUptimeMicros(),
                 getEnvironment()::readHostUptime,
                 stepBytes);
     }
@@ -170,8 +163,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         return new Query(
                 view,
                 timeMillis,
-                new Query.LeaderTime(
-                        now, clock.getUptimeMicros(), epochClock.getStartPosition(), epochClock.getStartShardTimeUs()),
+                new Query.LeaderTime(now, clock.getUptimeMicros(), startPosition, startMicros),
                 resumeKey);
     }
 
@@ -198,7 +190,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             if (!decision.getInlineBlocks().isEmpty()) {
                 applyBatch(
                         decision.getBatch(),
-                        decision.getShardTimeMillis(),
+                        decision.getLeaseTimeMillis(),
                         new StreamChannel.InlineBlocks(
                                 decision.getInlineBlocks(),
                                 decision.getInlineChecksumSum(),
@@ -206,7 +198,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
                                 pack.byteCount()));
                 packer.addBlocks(decision);
             } else if (!decision.getBatch().isEmpty()) {
-                applyBatch(decision.getBatch(), decision.getShardTimeMillis(), StreamChannel.InlineBlocks.NONE);
+                applyBatch(decision.getBatch(), decision.getLeaseTimeMillis(), StreamChannel.InlineBlocks.NONE);
             }
             if (!decision.getBatch().isEmpty()) {
                 delays.recordDecision(
@@ -232,21 +224,11 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         }
     }
 
-    /** Returns the durable position and the clock readings from which a call computes its start. Any thread may call this. */
+    /** Returns the durable position and the clock reading from which a call computes its start. Any thread may call this. */
     LogStatus.Builder describeLog() {
-        LogStatus.Builder status = LogStatus.newBuilder()
+        return LogStatus.newBuilder()
                 .setLogPosition(writer.getDurablePosition())
                 .setShardTimeUs(clock.getUptimeMicros());
-        wallClock.readMinMillis().ifPresent(status::setTimeMs);
-        return status;
-    }
-
-    /** Like {@link #describeLog}, with what a removal needs (R19). */
-    LogStatus describeLogForRemoval() {
-        LogStatus.Builder status = describeLog();
-        return status.setLeaderTimeMs(wallClock.estimateMillis())
-                .setEpochClock(epochClock.toBuilder().setEndPosition(status.getLogPosition()))
-                .build();
     }
 
     void saveClock() {

@@ -9,7 +9,6 @@ import io.varve.engine.catalog.Expiry;
 import io.varve.engine.catalog.History;
 import io.varve.engine.catalog.Offsets;
 import io.varve.engine.catalog.Policies;
-import io.varve.engine.catalog.Removals;
 import io.varve.engine.catalog.Restorer;
 import io.varve.engine.catalog.Tables;
 import io.varve.engine.catalog.Tags;
@@ -55,11 +54,10 @@ final class Operations {
         if (request.getCommit().hasTransaction() && response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
             Transactions.fenceCommitAttempts(decision, request);
         }
-        return response;
+        return request.hasCreateTag() ? Tags.addMissingTagId(response) : response;
     }
 
     private static Response executeMutation(Decision decision, Request request) {
-        Removals.checkTarget(decision, request);
         return switch (request.getOperationCase()) {
             case COMMIT ->
                 request.getCommit().hasTransaction()

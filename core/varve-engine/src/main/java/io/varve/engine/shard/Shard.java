@@ -18,6 +18,7 @@ import io.varve.engine.stream.StreamWriter;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
@@ -79,22 +80,9 @@ public final class Shard {
 
     /** Answers a validated request whose blocks are compressed, or reports {@code NOT_LEADER}. */
     public CompletableFuture<Response> executeAsLeader(Request request) {
-        CompletableFuture<Response> response = startLeaderWork(request);
-        return request.getGetLogPosition().getForRemoval() ? response.thenApply(this::addLeaderTime) : response;
-    }
-
-    private Response addLeaderTime(Response response) {
-        Leader leader = state.leader();
-        return leader == null || !response.hasLogStatus()
-                ? response
-                : response.toBuilder()
-                        .mergeLogStatus(leader.getEpoch().describeLogForRemoval())
-                        .build();
-    }
-
-    private CompletableFuture<Response> startLeaderWork(Request request) {
         // Every keyed commit waits for this answer (R10). A position is published before the replies that need it.
-        if (request.hasGetLogPosition() && !request.getGetLogPosition().getForUpload()) {
+        GetLogPosition read = request.getGetLogPosition();
+        if (request.hasGetLogPosition() && !read.getForUpload() && !read.getConfirmed()) {
             Leader leader = state.leader();
             if (leader != null) {
                 return CompletableFuture.completedFuture(Response.newBuilder()
@@ -253,7 +241,6 @@ public final class Shard {
     public CompletableFuture<Boolean> warmUp() {
         context.streams().openWriter();
         return callOnLoop(() -> {
-            replica.recordHandoverStart();
             return replica.isComplete()
                     ? replica.getIndex().warmCache().thenApply(ignored -> true)
                     : CompletableFuture.completedFuture(false);
@@ -349,7 +336,6 @@ public final class Shard {
         CompletableFuture<Void> result = new CompletableFuture<>();
         state = new LeadershipState.Releasing(leader, result);
         Epoch epoch = leader.getEpoch();
-        replica.recordHandoverStart();
         epoch.release()
                 .thenCompose(ignored -> leaveZones(leader))
                 .thenRunAsync(() -> epoch.end("the shard is handed over"), eventLoop);

@@ -43,27 +43,6 @@ final class WallClock {
                 : compareWithStore(offset, monotonicMillis, nodeMillis, clientMillis);
     }
 
-    /** Returns a lower bound of the true time, which needs the store's clock. Any thread may call this. */
-    OptionalLong readMinMillis() {
-        StoreClock.Offset offset = storeClock.getOffset();
-        return offset == null
-                ? OptionalLong.empty()
-                : OptionalLong.of(Math.min(environment.currentTimeMillis(), getMonotonicMillis() + offset.minMillis()));
-    }
-
-    /** Returns the node's time, or the store's if they disagree. Any thread may call this. */
-    long estimateMillis() {
-        long nodeMillis = environment.currentTimeMillis();
-        StoreClock.Offset offset = storeClock.getOffset();
-        if (offset == null) {
-            return nodeMillis;
-        }
-        long monotonicMillis = getMonotonicMillis();
-        return isNear(nodeMillis, findNearestStoreMillis(offset, monotonicMillis, nodeMillis))
-                ? nodeMillis
-                : monotonicMillis + offset.minMillis();
-    }
-
     private static long findNearestStoreMillis(StoreClock.Offset offset, long monotonicMillis, long nodeMillis) {
         return Longs.constrainToRange(
                 nodeMillis, monotonicMillis + offset.minMillis(), monotonicMillis + offset.maxMillis());

@@ -15,6 +15,9 @@ import io.varve.protocol.v1.TagDescriptor;
 
 /** Converts manifests, blocks and tags between their wire messages and their stored records. */
 public final class CatalogRecords {
+    /** The id of every tag from before format 3. A later tag with its name has a log position as its id, which is higher. */
+    public static final long LEGACY_TAG_ID = 1;
+
     private CatalogRecords() {}
 
     public static ManifestRecord toRecord(Manifest message) {
@@ -149,8 +152,7 @@ public final class CatalogRecords {
                 .setName(message.getName())
                 .setVersion(message.getVersion())
                 .setCreateTimeMs(message.getCreateTimeMs())
-                .setLogPosition(message.getLogPosition())
-                .setShardTimeUs(message.getShardTimeUs())
+                .setTagId(message.getTagId())
                 .build();
     }
 
@@ -159,8 +161,7 @@ public final class CatalogRecords {
                 .setName(record.getName())
                 .setVersion(record.getVersion())
                 .setCreateTimeMs(record.getCreateTimeMs())
-                .setLogPosition(record.getLogPosition())
-                .setShardTimeUs(record.getShardTimeUs())
+                .setTagId(record.getTagId() == 0 ? LEGACY_TAG_ID : record.getTagId())
                 .build();
     }
 }

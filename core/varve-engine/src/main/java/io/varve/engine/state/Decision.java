@@ -6,7 +6,6 @@ import io.varve.engine.index.WriteBatch;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.runtime.HostUptime;
 import io.varve.protocol.v1.BlockLocation;
-import io.varve.protocol.v1.EpochClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,9 +20,8 @@ public final class Decision {
     private final long logPosition;
     private final OpenPack openPack;
     private final WallTime wallTime;
-    private final long shardTimeMillis;
+    private final long leaseTimeMillis;
     private final long uptimeMicros;
-    private final EpochClock epochClock;
     private final Supplier<Optional<HostUptime>> hostUptimeReader;
     private final int stepBytes;
     private final List<ByteString> inlineBlocks = new ArrayList<>();
@@ -37,18 +35,16 @@ public final class Decision {
             long logPosition,
             OpenPack openPack,
             WallTime wallTime,
-            long shardTimeMillis,
+            long leaseTimeMillis,
             long uptimeMicros,
-            EpochClock epochClock,
             Supplier<Optional<HostUptime>> hostUptimeReader,
             int stepBytes) {
         this.view = view;
         this.logPosition = logPosition;
         this.openPack = openPack;
         this.wallTime = wallTime;
-        this.shardTimeMillis = shardTimeMillis;
+        this.leaseTimeMillis = leaseTimeMillis;
         this.uptimeMicros = uptimeMicros;
-        this.epochClock = epochClock;
         this.hostUptimeReader = hostUptimeReader;
         this.stepBytes = stepBytes;
     }
@@ -85,19 +81,14 @@ public final class Decision {
         return wallTime;
     }
 
-    /** Returns the time of the shard's monotonic clock, which continues from one leader to the next. */
-    public long getShardTimeMillis() {
-        return shardTimeMillis;
+    /** Returns the clock of leases and timers. It continues from one leader to the next, and stops while a leader is paused or its writes stall. */
+    public long getLeaseTimeMillis() {
+        return leaseTimeMillis;
     }
 
-    /** Unlike {@link #getShardTimeMillis}, this continues while the leader is paused or its writes stall. */
-    public long getShardTimeMicros() {
+    /** Returns the time for which the shard has had a leader. Unlike {@link #getLeaseTimeMillis}, it includes pauses and stalls. */
+    public long getLeaderUptimeMicros() {
         return uptimeMicros;
-    }
-
-    /** Returns the start of the deciding leader's epoch. */
-    public EpochClock getEpochClock() {
-        return epochClock;
     }
 
     /** Costs system calls, so only a shard whose store has no clock reads it. */

@@ -16,7 +16,7 @@ public final class Query {
     private boolean readsVersion;
 
     /**
-     * The clocks of a leader. Its shard times are those of {@link Decision#getShardTimeMicros}.
+     * The clocks of a leader. Its shard times are those of {@link Decision#getLeaderUptimeMicros}.
      *
      * @param startPosition the log position at which its epoch began, at the shard time {@code startMicros}
      */
@@ -31,7 +31,7 @@ public final class Query {
     }
 
     /** Returns the shard clock. Without a leader, it stands at the time of the last segment. */
-    public long getShardTimeMillis() {
+    public long getLeaseTimeMillis() {
         return Math.max(leaderTimeMillis, ShardCounter.CLOCK.get(view));
     }
 

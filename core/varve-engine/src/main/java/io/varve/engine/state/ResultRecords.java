@@ -57,6 +57,9 @@ public final class ResultRecords {
                 .setRetryDelayMs(message.getRetryDelayMs())
                 .setCurrentVersion(message.getCurrentVersion())
                 .setLogPosition(message.getLogPosition());
+        if (message.hasUnfinishedRestoreId()) {
+            builder.setUnfinishedRestoreId(message.getUnfinishedRestoreId());
+        }
         if (message.hasExistingCommit()) {
             builder.setExistingCommit(toRecord(message.getExistingCommit()));
         }
@@ -71,6 +74,9 @@ public final class ResultRecords {
                 .setRetryDelayMs(record.getRetryDelayMs())
                 .setCurrentVersion(record.getCurrentVersion())
                 .setLogPosition(record.getLogPosition());
+        if (record.hasUnfinishedRestoreId()) {
+            builder.setUnfinishedRestoreId(record.getUnfinishedRestoreId());
+        }
         if (record.hasExistingCommit()) {
             builder.setExistingCommit(toMessage(record.getExistingCommit()));
         }
@@ -83,7 +89,8 @@ public final class ResultRecords {
                 .setCommitTimeMs(message.getCommitTimeMs())
                 .setRequestId(message.getRequestId())
                 .setFirstBlockId(message.getFirstBlockId())
-                .setAddedBlockCount(message.getAddedBlockCount());
+                .setAddedBlockCount(message.getAddedBlockCount())
+                .setTagId(message.getTagId());
         if (message.hasJob()) {
             builder.setJob(toRecord(message.getJob()));
         }
@@ -96,7 +103,8 @@ public final class ResultRecords {
                 .setCommitTimeMs(record.getCommitTimeMs())
                 .setRequestId(record.getRequestId())
                 .setFirstBlockId(record.getFirstBlockId())
-                .setAddedBlockCount(record.getAddedBlockCount());
+                .setAddedBlockCount(record.getAddedBlockCount())
+                .setTagId(record.getTagId());
         if (record.hasJob()) {
             builder.setJob(toMessage(record.getJob()));
         }

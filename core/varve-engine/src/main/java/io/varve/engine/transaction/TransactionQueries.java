@@ -23,14 +23,14 @@ public final class TransactionQueries {
         TransactionKey key = new TransactionKey(
                 request.getDatabase(), request.getGetTransaction().getId());
         return TransactionState.load(query.getView(), key, CallerClock.of(request, query.getWallTime()))
-                .toResponse(query.getShardTimeMillis());
+                .toResponse(query.getLeaseTimeMillis());
     }
 
     public static Response listTransactions(Query query, Request request) {
         query.requireWholeLog();
         Databases.getDatabase(query.getView(), request.getDatabase());
         ListTransactions list = request.getListTransactions();
-        long timeMillis = query.getShardTimeMillis();
+        long timeMillis = query.getLeaseTimeMillis();
         String name = request.getDatabase();
         byte[] afterKey = new TransactionKey(name, list.getAfterId()).encodeKey();
         PageScan scan = new PageScan(

@@ -141,7 +141,7 @@ final class TransactionState {
 
     /** Starts a new lease and writes the entry. The timer stays, and finds the new deadline when it is due. */
     void renewLease(Decision decision) {
-        entry.setDeadlineMs(decision.getShardTimeMillis() + descriptor.getLeaseMs());
+        entry.setDeadlineMs(decision.getLeaseTimeMillis() + descriptor.getLeaseMs());
         writeEntry(decision);
     }
 
@@ -149,8 +149,8 @@ final class TransactionState {
     void closeAs(Decision decision, TransactionDescriptor.State state) {
         decision.getBatch().delete(Family.OPEN_TRANSACTIONS, key.encodeKey());
         descriptor.setState(state);
-        entry.setDeadlineMs(decision.getShardTimeMillis());
-        moveTimer(decision, decision.getShardTimeMillis());
+        entry.setDeadlineMs(decision.getLeaseTimeMillis());
+        moveTimer(decision, decision.getLeaseTimeMillis());
     }
 
     /** Makes the timer due at the shard time {@code dueMillis}, and writes the entry. */

@@ -77,7 +77,7 @@ public final class TransactionTimers {
         Step(Decision decision) {
             this.decision = decision;
             this.view = decision.getView();
-            this.cutoffMillis = decision.getShardTimeMillis() - graceMillis.getAsLong();
+            this.cutoffMillis = decision.getLeaseTimeMillis() - graceMillis.getAsLong();
         }
 
         Step runTimers() {
@@ -146,7 +146,7 @@ public final class TransactionTimers {
                     && !RequestLedger.isCovered(view, RequestId.parse(transaction.key.id()))) {
                 transaction.deleteEntry(decision);
             } else {
-                transaction.moveTimer(decision, decision.getShardTimeMillis() + retention.toMillis());
+                transaction.moveTimer(decision, decision.getLeaseTimeMillis() + retention.toMillis());
             }
         }
     }

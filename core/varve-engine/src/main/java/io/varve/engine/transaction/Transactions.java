@@ -45,7 +45,7 @@ public final class Transactions {
                 .setBaseVersion(Databases.getDatabase(decision.getView(), request.getDatabase())
                         .getVersion())
                 .setLeaseMs(requestedMillis == 0 ? Limits.DEFAULT_LEASE_MILLIS : requestedMillis);
-        long deadlineMillis = decision.getShardTimeMillis() + descriptor.getLeaseMs();
+        long deadlineMillis = decision.getLeaseTimeMillis() + descriptor.getLeaseMs();
         TransactionState transaction = new TransactionState(
                 request.getDatabase(),
                 TransactionEntry.newBuilder()
@@ -53,7 +53,7 @@ public final class Transactions {
                         .setDeadlineMs(deadlineMillis)
                         .build());
         transaction.moveTimer(decision, deadlineMillis);
-        return transaction.toResponse(decision.getShardTimeMillis());
+        return transaction.toResponse(decision.getLeaseTimeMillis());
     }
 
     public static Response stageBatch(Decision decision, Request request) {
@@ -104,7 +104,7 @@ public final class Transactions {
             }
             transaction.closeAs(decision, TransactionDescriptor.State.ABORTED);
         }
-        return transaction.toResponse(decision.getShardTimeMillis());
+        return transaction.toResponse(decision.getLeaseTimeMillis());
     }
 
     public static void abortAllTransactions(Decision decision, String database) {
@@ -200,6 +200,6 @@ public final class Transactions {
 
     private static Response renewLease(Decision decision, TransactionState transaction) {
         transaction.renewLease(decision);
-        return transaction.toResponse(decision.getShardTimeMillis());
+        return transaction.toResponse(decision.getLeaseTimeMillis());
     }
 }

@@ -1,42 +1,43 @@
 package io.varve.engine.catalog;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.engine.state.Decision;
-import io.varve.engine.state.WallTime;
-import io.varve.protocol.RequestId;
-import io.varve.protocol.v1.EpochClock;
-import io.varve.protocol.v1.Request;
-import io.varve.protocol.v1.RunStart;
-import java.util.Optional;
-import java.util.SplittableRandom;
+import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.state.FailureException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RemovalsTest {
-    /** The database was created at the shard time 50 s and the time of day 1,000 s. The call began at the shard time 40 s. */
+    /** The database was created at version 10, had its last restore of any kind at version 15, and is at version 20. */
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "stalled call, 60, 990, 990, true",
-        "stalled call with a clock that is ahead, 60, 2000, 990, true",
-        "stalled call to a leader whose clock is ahead, 60, 990, 2000, true",
-        "call that waited for a new leader, 60, 1015, 1015, false",
-        "creation time from another shard, 45, 1000, 999, false"
+        "never restored from a backup, 0, , 10",
+        "restored from a backup at version 12, 100, 12, 12",
+        "restored from a backup before format 3, 100, , 15",
+        "created after the drop of a restored namesake, 100, 0, 10"
     })
-    void detectsLatePosition(String name, long nowSeconds, long issueSeconds, long startSeconds, boolean expected) {
-        Request request = Request.newBuilder()
-                .setRequestId(RequestId.generate(issueSeconds * 1000, new SplittableRandom(1))
-                        .toString())
-                .setRunStart(RunStart.newBuilder().setShardTimeUs(40_000_000).setTimeMs(startSeconds * 1000))
-                .build();
+    void acceptsExactlyTheVersionsOfThePresentDatabase(
+            String description, long importPosition, Long importVersion, long minVersion) {
+        DatabaseEntry.Builder database = DatabaseEntry.newBuilder()
+                .setFirstVersion(10)
+                .setRestoreVersion(15)
+                .setVersion(20)
+                .setImportPosition(importPosition);
+        if (importVersion != null) {
+            database.setImportVersion(importVersion);
+        }
 
-        long nowMillis = (startSeconds + nowSeconds - 40) * 1000;
-        WallTime now = new WallTime(nowMillis, true, nowMillis, nowMillis, true);
-        Decision decision = new Decision(
-                null, 0, null, now, 0, nowSeconds * 1_000_000, EpochClock.getDefaultInstance(), Optional::empty, 0);
-
-        assertThat(Removals.hasLatePosition(decision, request, 1, 50_000_000, 0, 1_000_000, 1_000_000))
-                .as(name)
-                .isEqualTo(expected);
+        for (long version : new long[] {minVersion, 20}) {
+            assertThatCode(() -> Removals.checkObservedVersion("acme", database.build(), version))
+                    .as(description)
+                    .doesNotThrowAnyException();
+        }
+        for (long version : new long[] {0, minVersion - 1, 21, Long.MAX_VALUE, -1}) {
+            assertThatThrownBy(() -> Removals.checkObservedVersion("acme", database.build(), version))
+                    .as(description)
+                    .isInstanceOf(FailureException.class)
+                    .hasMessageContaining("observed_version is " + Long.toUnsignedString(version));
+        }
     }
 }

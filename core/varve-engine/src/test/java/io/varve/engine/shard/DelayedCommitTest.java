@@ -79,13 +79,19 @@ class DelayedCommitTest {
         leader.execute(fixture.newCommit("three"));
         runSeconds(40);
 
-        assertThat(awaitHorizon(startExpiry(fixture.startLeader()))).isEqualTo(3);
+        assertThat(awaitHorizon(startExpiry(fixture.startLeader(), 3))).isEqualTo(3);
     }
 
+    /** It names the delayed version, so that only the age limits the horizon. */
     private CompletableFuture<Response> startExpiry(TestNode node) {
+        return startExpiry(node, 2);
+    }
+
+    private CompletableFuture<Response> startExpiry(TestNode node, long observedVersion) {
         return node.shard.executeAsLeader(fixture.newRequest()
                 .setClientTimeMs(fixture.environment.currentTimeMillis())
-                .setExpireVersions(ExpireVersions.newBuilder().setMinAgeMs(20_000))
+                .setExpireVersions(
+                        ExpireVersions.newBuilder().setMinAgeMs(20_000).setObservedVersion(observedVersion))
                 .build());
     }
 

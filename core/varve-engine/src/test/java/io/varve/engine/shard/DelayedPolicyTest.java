@@ -21,7 +21,7 @@ class DelayedPolicyTest {
 
     private final ShardFixture fixture = new ShardFixture(1, EngineOptions.DEFAULT);
     private final TestNode leader = fixture.startLeaderWithDatabase();
-    private final Request.Builder delayedChange = newRetentionChange(Duration.ofSeconds(1));
+    private final Request.Builder delayedChange = leader.observeTarget(newRetentionChange(Duration.ofSeconds(1)));
 
     @Test
     void delayedChangeDoesNotOverwriteLaterOne() {
@@ -36,8 +36,7 @@ class DelayedPolicyTest {
     }
 
     @Test
-    void delayedChangeWithPositionDoesNotOutliveLaterRemoval() {
-        delayedChange.setLogPosition(getLogPosition());
+    void delayedChangeDoesNotOutliveLaterRemoval() {
         leader.execute(fixture.newRequest().setSetPolicy(SetPolicy.newBuilder().setRemove(true)));
 
         assertThat(leader.execute(delayedChange).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
@@ -58,29 +57,37 @@ class DelayedPolicyTest {
     }
 
     @Test
-    void changeThatReadsItsPositionLateDoesNotOverwriteLaterOne() {
-        fixture.environment.runFor(Duration.ofSeconds(3));
+    void changeAppliesAtThePositionOfThePreviousOne() {
         leader.execute(newRetentionChange(LATER_RETENTION));
-        delayedChange.setLogPosition(getLogPosition()).getRunStartBuilder().setShardTimeUs(0);
 
-        assertThat(leader.execute(delayedChange).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+        assertThat(leader.execute(delayedChange.setLogPosition(getLogPosition()))
+                        .hasReceipt())
+                .isTrue();
     }
 
     @Test
-    void changeThatReadsItsPositionLateDoesNotOverwriteOneFromAClockThatIsBehind() {
-        Request.Builder laterChange = newRetentionChange(LATER_RETENTION).setLogPosition(getLogPosition());
-        fixture.environment.runFor(Duration.ofSeconds(30));
-        Request.Builder stalledChange = newRetentionChange(Duration.ofSeconds(1));
-        fixture.environment.runFor(Duration.ofSeconds(3));
-        assertThat(leader.execute(laterChange).hasReceipt()).isTrue();
+    void positionBeyondTheLogIsRefused() {
+        for (long position : List.of(getLogPosition() + 1000, Long.MAX_VALUE)) {
+            assertThat(leader.execute(newRetentionChange(LATER_RETENTION).setLogPosition(position))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.VERSION_CONFLICT);
+        }
+    }
 
-        stalledChange.setLogPosition(getLogPosition()).getRunStartBuilder().setShardTimeUs(30_000_000);
+    @Test
+    void deposedLeaderReportsNoConfirmedPosition() {
+        fixture.startLeader().execute(newRetentionChange(LATER_RETENTION));
 
-        assertThat(leader.execute(stalledChange).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+        assertThat(leader.execute(fixture.newRequest()
+                                .setGetLogPosition(GetLogPosition.newBuilder().setConfirmed(true)))
+                        .hasLogStatus())
+                .isFalse();
     }
 
     private long getLogPosition() {
-        return leader.execute(fixture.newRequest().setGetLogPosition(GetLogPosition.getDefaultInstance()))
+        return leader.execute(fixture.newRequest()
+                        .setGetLogPosition(GetLogPosition.newBuilder().setConfirmed(true)))
                 .getLogStatus()
                 .getLogPosition();
     }

@@ -112,7 +112,8 @@ class NodeMemoryTest {
         });
         leader.connection.holdRequests("put .*/data/.*");
         leader.mutateEachShard(Request.newBuilder()
-                .setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(2)));
+                .setExpireVersions(
+                        ExpireVersions.newBuilder().setBeforeVersion(2).setObservedVersion(2)));
         // Every shard has begun its round, and no upload has timed out.
         fixture.environment.runFor(Duration.ofSeconds(20));
         assertThat(2L * content.length * sourceKeys.size()).isBetween(1L, POOL_BYTES);

@@ -17,6 +17,7 @@ import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.RequestId;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockDescriptor;
@@ -203,8 +204,40 @@ final class ShardFixture {
             return shard.readLeadership().thenCompose(leadership -> shard.takeOver(leadership.epoch()));
         }
 
+        /** Like a client, it first reads the target of a removal or a policy change that names none. */
         Response execute(Request.Builder request) {
-            return environment.await(shard.executeAsLeader(request.build()));
+            Request.Builder complete =
+                    Requests.findMissingObservation(request.build()).isEmpty()
+                            ? request
+                            : observeTarget(request.clone());
+            return environment.await(shard.executeAsLeader(complete.build()));
+        }
+
+        /** Makes the removal or the policy change {@code request} name its present target. */
+        Request.Builder observeTarget(Request.Builder request) {
+            Request.Builder read = Request.newBuilder().setDatabase(request.getDatabase());
+            if (request.hasSetPolicy()) {
+                read.getGetLogPositionBuilder().setConfirmed(true);
+                return request.setLogPosition(execute(read).getLogStatus().getLogPosition());
+            }
+            if (request.hasDeleteTag()) {
+                read.getGetSnapshotBuilder().setTag(request.getDeleteTag().getName());
+                request.getDeleteTagBuilder()
+                        .setTagId(execute(read).getSnapshot().getTagId());
+                return request;
+            }
+            Response head = execute(read.setGetSnapshot(GetSnapshot.getDefaultInstance()));
+            if (request.hasExpireVersions()) {
+                request.getExpireVersionsBuilder()
+                        .setObservedVersion(head.getSnapshot().getVersion());
+            } else if (head.getFailure().hasUnfinishedRestoreId()) {
+                request.getDropDatabaseBuilder()
+                        .setUnfinishedRestoreId(head.getFailure().getUnfinishedRestoreId());
+            } else {
+                request.getDropDatabaseBuilder()
+                        .setObservedVersion(head.getSnapshot().getVersion());
+            }
+            return request;
         }
 
         Response readFromStore(Request.Builder request) {

@@ -3,128 +3,151 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
+import io.varve.client.NotFoundException;
+import io.varve.client.TagInfo;
 import io.varve.client.VarveClient;
-import io.varve.client.VersionConflictException;
-import io.varve.protocol.runtime.Cancellable;
+import io.varve.protocol.RequestId;
+import io.varve.protocol.v1.DeleteTag;
 import io.varve.protocol.v1.DropDatabase;
+import io.varve.protocol.v1.ExpireVersions;
+import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.testkit.MessageFault;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-/** A removal that arrives late leaves a database alone that was created after its call began (R19). */
+/** A removal or a policy change by name reads its target once, and its delayed request spares what came later (R19, R33). */
 class DelayedRemovalTest extends ScenarioTestBase {
+    private final VarveClient client = cluster.newClient(worker, 0).build();
     private final VarveClient operator = newClient("operator").build();
+    private final Database other = operator.getDatabase(DATABASE);
 
     @Test
     void delayedDropSparesNewDatabase() {
-        VarveClient client = cluster.newClient(worker, 0).build();
-        CompletableFuture<?> call = recreateDuring(() -> client.dropDatabaseAsync(DATABASE));
-        assertThrows(VersionConflictException.class, () -> await(call));
+        assertNotFound(FailureCode.DATABASE_NOT_FOUND, recreateDuring(() -> client.dropDatabaseAsync(DATABASE)));
+        assertThat(readTable()).containsExactly("new");
+    }
+
+    @Test
+    void delayedDropOfAbsentDatabaseSparesNewOne() {
+        CompletableFuture<?> call = startDelayed(() -> client.dropDatabaseAsync("new"));
+        await(operator.createDatabaseAsync("new"));
+
+        assertNotFound(FailureCode.DATABASE_NOT_FOUND, call);
+        assertThat(await(operator.getDatabase("new").getSnapshotAsync()).getVersion())
+                .isZero();
+    }
+
+    @Test
+    void delayedDropAppliesAfterCommitsAndRestores() {
+        CompletableFuture<CommitResult> call = startDelayed(() -> client.dropDatabaseAsync(DATABASE));
+        await(newCommit(other, "a").commitAsync());
+        await(other.newRestore(0).commitAsync());
+
+        assertThat(await(call).version()).isEqualTo(2);
     }
 
     @Test
     void delayedExpirySparesNewDatabase() {
-        CompletableFuture<?> call = recreateDuring(() -> database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
-        assertThrows(VersionConflictException.class, () -> await(call));
+        assertNotFound(
+                FailureCode.DATABASE_NOT_FOUND,
+                recreateDuring(() -> database.expireVersionsAsync(ExpiryRule.keepVersions(1))));
+        assertThat(await(other.getSnapshotAsync(1)).getVersion()).isEqualTo(1);
     }
 
     @Test
     void delayedTagDeletionSparesNewDatabase() {
         CompletableFuture<?> call = recreateDuring(() -> database.deleteTagAsync("audit"));
-        await(operator.getDatabase(DATABASE).createTagAsync("audit", 1));
-        assertThrows(VersionConflictException.class, () -> await(call));
-    }
+        await(other.createTagAsync("audit", 1));
 
-    @Test
-    void delayedDropWithoutLogPositionSparesNewDatabase() {
-        assertThat(await(recreateDuring(this::sendDrop)).getFailure().getCode())
-                .isEqualTo(FailureCode.VERSION_CONFLICT);
-        assertThat(readTable()).containsExactly("new");
-        assertThat(await(sendDrop()).hasReceipt()).isTrue();
-    }
-
-    @Test
-    void dropOfIsolatedProcessSparesNewDatabase() {
-        Cancellable fault = isolateProcess(worker);
-        CompletableFuture<?> call =
-                recreateDuring(() -> cluster.newClient(worker, 0).build().dropDatabaseAsync(DATABASE));
-        fault.cancel();
-        assertThrows(VersionConflictException.class, () -> await(call));
+        assertNotFound(FailureCode.TAG_NOT_FOUND, call);
+        assertThat(await(other.listTags().toListAsync())).hasSize(1);
     }
 
     @Test
     void delayedTagDeletionSparesNewTag() {
-        Database other = operator.getDatabase(DATABASE);
         await(other.createTagAsync("nightly", 0));
         CompletableFuture<?> call = startDelayed(() -> database.deleteTagAsync("nightly"));
         await(other.deleteTagAsync("nightly"));
-        await(other.createTagAsync("nightly", 0));
-        assertThrows(VersionConflictException.class, () -> await(call));
-    }
+        TagInfo namesake = await(other.createTagAsync("nightly", 0));
 
-    /** Without run_start, only the log position protects the database. */
-    @Test
-    void delayedDropWithOnlyLogPositionSparesNewDatabase() {
-        long position = await(sendRequest(Request.newBuilder().setGetLogPosition(GetLogPosition.getDefaultInstance())))
-                .getLogStatus()
-                .getLogPosition();
-        CompletableFuture<Response> call = recreateDuring(() -> sendRequest(Request.newBuilder()
-                .setRequestId(generateId().toString())
-                .setLogPosition(position)
-                .setDropDatabase(DropDatabase.getDefaultInstance())));
-
-        assertThat(await(call).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+        assertNotFound(FailureCode.TAG_NOT_FOUND, call);
+        assertThat(await(other.listTags().toListAsync())).containsExactly(namesake);
     }
 
     @Test
-    void brieflyDelayedTagDeletionSparesNewTag() {
-        Database other = operator.getDatabase(DATABASE);
-        await(other.createTagAsync("warm-up", 0));
-        messageFaults.addRule(
-                MessageFault.DELAY,
-                () -> Duration.ofMillis(700),
-                message -> message.request().hasDeleteTag());
-        CompletableFuture<?> call = database.deleteTagAsync("nightly");
-        environment.runFor(Duration.ofMillis(100));
-        await(other.createTagAsync("nightly", 0));
+    void delayedDeletionOfAbsentTagSparesNewOne() {
+        CompletableFuture<?> call = startDelayed(() -> database.deleteTagAsync("nightly"));
+        TagInfo namesake = await(other.createTagAsync("nightly", 0));
 
-        assertThrows(VersionConflictException.class, () -> await(call));
-    }
-
-    @Test
-    void tagDeletionOfIsolatedProcessSparesNewTag() {
-        Database other = operator.getDatabase(DATABASE);
-        await(other.createTagAsync("nightly", 0));
-        Cancellable fault = isolateProcess(worker);
-        CompletableFuture<?> call = database.deleteTagAsync("nightly");
-        runSeconds(3);
-        await(other.deleteTagAsync("nightly"));
-        await(other.createTagAsync("nightly", 0));
-        fault.cancel();
-
-        assertThrows(VersionConflictException.class, () -> await(call));
+        assertNotFound(FailureCode.TAG_NOT_FOUND, call);
+        assertThat(await(other.listTags().toListAsync())).containsExactly(namesake);
     }
 
     @Test
     void delayedExpiryCountsFromVersionAtItsStart() {
         await(newCommit(database, "a").commitAsync());
         CompletableFuture<Long> call = startDelayed(() -> database.expireVersionsAsync(ExpiryRule.keepVersions(1)));
-        await(newCommit(operator.getDatabase(DATABASE), "b").commitAsync());
+        await(newCommit(other, "b").commitAsync());
         assertThat(await(call)).isEqualTo(1);
     }
 
     @Test
+    void repeatedRemovalWithSavedIdIsReplayedAndSparesNamesake() {
+        await(newCommit(database, "a").commitAsync());
+        RequestId dropId = generateId();
+        assertThat(await(client.dropDatabaseAsync(DATABASE, dropId)).replayed()).isFalse();
+        assertThat(await(client.dropDatabaseAsync(DATABASE, dropId)).replayed()).isTrue();
+        await(operator.createDatabaseAsync(DATABASE));
+        await(newCommit(other, "new").commitAsync());
+
+        assertThat(await(client.dropDatabaseAsync(DATABASE, dropId)).version()).isEqualTo(1);
+        assertThat(await(client.dropDatabaseAsync(DATABASE, 3, dropId)).version())
+                .isEqualTo(1);
+        assertThat(readTable()).containsExactly("new");
+    }
+
+    @Test
+    void requestThatNamesNoTargetIsInvalid() {
+        await(other.createTagAsync("nightly", 0));
+        Map<String, Request.Builder> requests = Map.of(
+                "drop_database requires observed_version",
+                newRequest().setDropDatabase(DropDatabase.newBuilder().setForce(true)),
+                "expire_versions requires observed_version",
+                newRequest().setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)),
+                "delete_tag requires tag_id",
+                newRequest().setDeleteTag(DeleteTag.newBuilder().setName("nightly")),
+                "set_policy requires log_position",
+                newRetentionChange(1000));
+
+        new TreeMap<>(requests).forEach((message, request) -> {
+            Failure failure = await(sendRequest(request)).getFailure();
+            assertThat(failure.getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT);
+            assertThat(failure.getMessage()).startsWith(message);
+        });
+    }
+
+    @Test
     void delayedPolicyChangeSparesLaterOne() {
-        CompletableFuture<Response> call = startDelayed(() -> sendRequest(newRetentionChange(1000)));
-        Request later = newRetentionChange(1_000_000).setDatabase(DATABASE).build();
+        Request.Builder read = Request.newBuilder()
+                .setGetLogPosition(GetLogPosition.newBuilder().setConfirmed(true));
+        long position = await(sendRequest(read)).getLogStatus().getLogPosition();
+        CompletableFuture<Response> call =
+                startDelayed(() -> sendRequest(newRetentionChange(1000).setLogPosition(position)));
+        Request later = newRetentionChange(1_000_000)
+                .setDatabase(DATABASE)
+                .setLogPosition(position)
+                .build();
         await(cluster.getNetwork()
                 .connect(cluster.startProcess("second operator"))
                 .send(findLeader().getAddress(), later, Duration.ofMinutes(1).toNanos()));
@@ -132,16 +155,19 @@ class DelayedRemovalTest extends ScenarioTestBase {
         assertThat(await(call).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
     }
 
-    private Request.Builder newRetentionChange(long retentionMillis) {
-        Request.Builder request = Request.newBuilder().setRequestId(generateId().toString());
-        request.getSetPolicyBuilder().getSettingsBuilder().setRetentionMs(retentionMillis);
-        return request;
+    private void assertNotFound(FailureCode code, CompletableFuture<?> call) {
+        assertThat(assertThrows(NotFoundException.class, () -> await(call)).getCode())
+                .isEqualTo(code);
     }
 
-    private CompletableFuture<Response> sendDrop() {
-        return sendRequest(Request.newBuilder()
-                .setRequestId(generateId().toString())
-                .setDropDatabase(DropDatabase.getDefaultInstance()));
+    private Request.Builder newRequest() {
+        return Request.newBuilder().setRequestId(generateId().toString());
+    }
+
+    private Request.Builder newRetentionChange(long retentionMillis) {
+        Request.Builder request = newRequest();
+        request.getSetPolicyBuilder().getSettingsBuilder().setRetentionMs(retentionMillis);
+        return request;
     }
 
     private <T> CompletableFuture<T> startDelayed(Supplier<CompletableFuture<T>> removal) {

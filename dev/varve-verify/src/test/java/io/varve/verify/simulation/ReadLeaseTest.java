@@ -34,7 +34,10 @@ final class ReadLeaseTest extends StreamTestBase {
         first.process.getEnvironment().pause();
         takeover.run();
         awaitVersion(second.sendRequest(
-                0, newRequest().setExpireVersions(ExpireVersions.newBuilder().setBeforeVersion(1))));
+                0,
+                newRequest()
+                        .setExpireVersions(
+                                ExpireVersions.newBuilder().setBeforeVersion(1).setObservedVersion(1))));
 
         CompletableFuture<Response> read = first.sendRequest(0, request);
         first.process.getEnvironment().resume();

@@ -150,7 +150,7 @@ final class RetentionScenarioTest extends ScenarioTestBase {
                 .setDatabase(DATABASE)
                 .setRequestId(RequestId.generate(environment.currentTimeMillis(), environment.getRandom())
                         .toString());
-        policy.getSetPolicyBuilder().getSettingsBuilder().setRetentionMs(20_000);
+        policy.setLogPosition(0).getSetPolicyBuilder().getSettingsBuilder().setRetentionMs(20_000);
         await(cluster.getNode(findLeader()).handle(policy.build()));
         await(newCommit(database, "a").commitAsync());
         // Otherwise the version's age would start at the takeover.

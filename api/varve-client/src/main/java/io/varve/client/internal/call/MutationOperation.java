@@ -16,28 +16,23 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
-import io.varve.protocol.v1.RunStart;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps of any mutation: get the log position if it has a key (R10) or is a removal (R19) or a policy change (R33),
- * send it, and resolve its identity if a plain error
- * needs that (R11). In the final response, the outcome class covers the whole call and not just one attempt.
+ * The steps of any mutation. It reads the log position if it has a key (R10), or its target if it is a removal or a policy change by
+ * name (R19, R33). It then sends the request, and resolves its identity if a plain error needs that (R11). In the final response, the
+ * outcome class covers the whole call and not just one attempt.
  */
 public final class MutationOperation implements Operation, Waiter {
-    private static final int MAX_START_ERROR_MILLIS = 10;
-
     private final OperationFactory operations;
     private final CallContext context;
     private final boolean hasCallerId;
     private final boolean hasKey;
+    private final boolean isByName;
     private final long deadlineNanos;
-    /** As of the start of the call. */
-    private final RunStart knownTargets;
 
     private final CompletableFuture<Response> response = new CompletableFuture<>();
     private volatile Request request;
@@ -58,9 +53,7 @@ public final class MutationOperation implements Operation, Waiter {
         this.hasCallerId = hasCallerId;
         hasKey = !request.getIdempotencyKey().isEmpty();
         deadlineNanos = context.computeDeadline();
-        knownTargets = Requests.isRemoval(request)
-                ? operations.getKnownCreations().describeTargets(request)
-                : RunStart.getDefaultInstance();
+        isByName = Requests.findMissingObservation(request).isPresent();
     }
 
     /**
@@ -72,9 +65,17 @@ public final class MutationOperation implements Operation, Waiter {
     void start(@Nullable Response localFailure, @Nullable RunOrigin origin) {
         if (localFailure != null) {
             handleResponse(localFailure, Attempts.NONE);
-        } else if (origin != null && (hasKey || Requests.isRemoval(request) || request.hasSetPolicy())) {
+        } else if (isByName) {
+            runStep(
+                    Observations.newRead(request),
+                    ShedPolicy.END_AT_DEADLINE,
+                    RetryLoop::start,
+                    (observation, attempts) -> handleObservation(observation));
+        } else if (origin != null && hasKey) {
             startDeadlineTimer();
-            readLogPosition(origin, (position, start) -> handleLogPosition(position, start, origin));
+            operations
+                    .fetchLogPosition(request.getDatabase(), request.getIdempotencyKey())
+                    .thenAccept(position -> handleLogPosition(position, origin));
         } else if (context.router().hasConnected()) {
             sendMutation();
         } else {
@@ -120,45 +121,25 @@ public final class MutationOperation implements Operation, Waiter {
         }
     }
 
-    private void readLogPosition(RunOrigin origin, BiConsumer<Response, Optional<RunStart>> handler) {
-        if (hasKey) {
-            operations
-                    .fetchLogPosition(request.getDatabase(), request.getIdempotencyKey())
-                    .thenAccept(position ->
-                            handler.accept(position, operations.computeRunStart(origin, position.getLogStatus())));
+    private void handleObservation(Response observation) {
+        if (!Observations.isConclusive(observation)) {
+            handleResponse(OutcomeClassifier.reportUnsent(observation.getFailure()), Attempts.NONE);
             return;
         }
-        long sendNanos = context.environment().nanoTime();
-        operations.fetchRemovalPosition(request.getDatabase()).thenAccept(position -> {
-            Optional<RunStart> range = origin.computeStartRange(
-                    position.getLogStatus(), sendNanos, context.environment().nanoTime());
-            handler.accept(
-                    position,
-                    range.map(start -> start.toBuilder().mergeFrom(knownTargets).build()));
-        });
+        request = Observations.addObservation(request, observation);
+        sendMutation();
     }
 
-    private void handleLogPosition(Response position, Optional<RunStart> start, RunOrigin origin) {
+    private void handleLogPosition(Response position, RunOrigin origin) {
         if (position.hasFailure()) {
             handleResponse(OutcomeClassifier.reportUnsent(position.getFailure()), Attempts.NONE);
             return;
         }
         Request.Builder positioned =
                 request.toBuilder().setLogPosition(position.getLogStatus().getLogPosition());
-        start.ifPresent(positioned::setRunStart);
+        operations.computeRunStart(origin, position.getLogStatus()).ifPresent(positioned::setRunStart);
         request = positioned.build();
-        int maxErrorMillis = request.getRunStart().getMaxErrorMs();
-        if (maxErrorMillis <= MAX_START_ERROR_MILLIS) {
-            sendMutation();
-            return;
-        }
-        // R19: the first position stays, but a faster reply dates the call more exactly.
-        readLogPosition(origin, (ignored, secondStart) -> {
-            if (secondStart.isPresent() && secondStart.get().getMaxErrorMs() < maxErrorMillis) {
-                request = positioned.setRunStart(secondStart.get()).build();
-            }
-            sendMutation();
-        });
+        sendMutation();
     }
 
     private void handleResponse(Response lastResponse, Attempts attempts) {
@@ -263,8 +244,7 @@ public final class MutationOperation implements Operation, Waiter {
         cancelTimer();
         if (!response.isDone()) {
             context.counters().recordOutcome(finalResponse);
-            operations.getKnownCreations().recordResponse(request, finalResponse);
-            response.complete(finalResponse);
+            response.complete(isByName ? Observations.describeOutcome(request, finalResponse) : finalResponse);
         }
     }
 

@@ -15,7 +15,6 @@ import io.varve.protocol.runtime.ConcurrencyLimiter;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.protocol.v1.GetLogPosition;
 import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -44,7 +43,6 @@ public final class OperationFactory {
     private final LogPositionFetcher logPositionFetcher;
     private final ConcurrencyLimiter shedResolveLimiter;
     private final StartingRuns startingRuns = new StartingRuns();
-    private final KnownCreations knownCreations = new KnownCreations();
 
     @GuardedBy("this")
     private @Nullable RetryLoop discovery;
@@ -127,10 +125,6 @@ public final class OperationFactory {
         return startingRuns;
     }
 
-    KnownCreations getKnownCreations() {
-        return knownCreations;
-    }
-
     public CallCounters getCounters() {
         return context.counters();
     }
@@ -161,7 +155,7 @@ public final class OperationFactory {
 
     static @Nullable Response findViolation(Request request) {
         try {
-            RequestValidator.validateRequest(request);
+            RequestValidator.validateArguments(request);
             return null;
         } catch (IllegalArgumentException e) {
             return Failures.newResponse(FailureCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
@@ -176,14 +170,6 @@ public final class OperationFactory {
 
     CompletableFuture<Response> fetchLogPosition(String database, String idempotencyKey) {
         return startingRuns.awaitPosition(database, idempotencyKey, logPositionFetcher.fetchLogPosition(database));
-    }
-
-    /** Shares no request, so that the round trip is the call's own (R19). */
-    CompletableFuture<Response> fetchRemovalPosition(String database) {
-        return sendWithRetries(Request.newBuilder()
-                .setDatabase(database)
-                .setGetLogPosition(GetLogPosition.newBuilder().setForRemoval(true))
-                .build());
     }
 
     /** Starts the resolve of a shed commit when few others are in flight. It times out while it waits, too. */

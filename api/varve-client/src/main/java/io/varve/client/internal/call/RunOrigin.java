@@ -1,6 +1,5 @@
 package io.varve.client.internal.call;
 
-import com.google.common.primitives.Ints;
 import io.varve.protocol.v1.LogStatus;
 import io.varve.protocol.v1.RunStart;
 import java.util.Optional;
@@ -23,30 +22,9 @@ public record RunOrigin(long startNanos, long knownFencePosition) {
             return Optional.empty();
         }
         long maxElapsedMicros = elapsedMicros + elapsedMicros / DRIFT_DIVISOR;
-        RunStart.Builder start = RunStart.newBuilder()
+        return Optional.of(RunStart.newBuilder()
                 .setShardTimeUs(status.getShardTimeUs() - maxElapsedMicros)
-                .setKnownFencePosition(knownFencePosition);
-        if (status.hasTimeMs()) {
-            start.setTimeMs(status.getTimeMs() - TimeUnit.MICROSECONDS.toMillis(maxElapsedMicros));
-        }
-        return Optional.of(start.build());
-    }
-
-    /** Like {@link #computeStart}, with what a removal needs (R19). {@code status} was requested at {@code sendNanos}. */
-    Optional<RunStart> computeStartRange(LogStatus status, long sendNanos, long nowNanos) {
-        return computeStart(status, nowNanos).map(start -> {
-            long maxElapsedMicros = status.getShardTimeUs() - start.getShardTimeUs();
-            long waitMicros = TimeUnit.NANOSECONDS.toMicros(sendNanos - startNanos);
-            long maxErrorMicros = maxElapsedMicros - (waitMicros - waitMicros / DRIFT_DIVISOR);
-            RunStart.Builder range = start.toBuilder()
-                    .setMaxErrorMs(Ints.saturatedCast(TimeUnit.MICROSECONDS.toMillis(maxErrorMicros) + 1));
-            if (status.hasLeaderTimeMs()) {
-                range.setLeaderTimeMs(status.getLeaderTimeMs() - TimeUnit.MICROSECONDS.toMillis(maxElapsedMicros));
-            }
-            if (status.hasEpochClock()) {
-                range.setEpochClock(status.getEpochClock());
-            }
-            return range.build();
-        });
+                .setKnownFencePosition(knownFencePosition)
+                .build());
     }
 }

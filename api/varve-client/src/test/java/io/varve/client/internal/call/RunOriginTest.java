@@ -9,21 +9,18 @@ class RunOriginTest {
     private static final long ELAPSED_NANOS = 10_000_000_000L;
 
     private final RunOrigin origin = new RunOrigin(0, 0);
-    private final LogStatus.Builder status = LogStatus.newBuilder().setShardTimeUs(0);
 
     @Test
-    void subtractsElapsedTimeAndDriftFromTimeOfDay() {
-        assertThat(origin.computeStart(status.setTimeMs(50_000).build(), ELAPSED_NANOS)
-                        .orElseThrow()
-                        .getTimeMs())
-                .isEqualTo(39_990);
+    void subtractsElapsedTimeAndDriftFromShardClock() {
+        LogStatus status = LogStatus.newBuilder().setShardTimeUs(50_000_000).build();
+
+        assertThat(origin.computeStart(status, ELAPSED_NANOS).orElseThrow().getShardTimeUs())
+                .isEqualTo(39_990_000);
     }
 
     @Test
-    void omitsTimeOfDayIfLeaderDoes() {
-        assertThat(origin.computeStart(status.build(), ELAPSED_NANOS)
-                        .orElseThrow()
-                        .hasTimeMs())
-                .isFalse();
+    void hasNoStartWithoutShardClock() {
+        assertThat(origin.computeStart(LogStatus.getDefaultInstance(), ELAPSED_NANOS))
+                .isEmpty();
     }
 }

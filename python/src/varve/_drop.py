@@ -1,0 +1,34 @@
+"""Rule R19: a drop names the database that its caller saw."""
+
+from varve._job import Job
+from varve.errors import VersionConflictError, create_rejection
+from varve.results import CommitResult
+from varve.v1 import failure_pb2 as failures
+from varve.v1.commit_pb2 import DropDatabase
+from varve.v1.read_pb2 import GetSnapshot
+from varve.v1.service_pb2 import Request
+
+# No database reaches this version.
+_ABSENT_VERSION = (1 << 63) - 1
+
+
+async def drop_by_name(job: Job) -> CommitResult:
+    """Reads the name once, and drops what it found.
+
+    The drop is sent even if the database is absent, because an earlier run with the same request id may have
+    dropped it. The leader then replays that run.
+    """
+    head = await job.send_first_read(Request(get_snapshot=GetSnapshot()), failures.DATABASE_NOT_FOUND)
+    if head.failure.HasField("unfinished_restore_id"):
+        drop = DropDatabase(unfinished_restore_id=head.failure.unfinished_restore_id)
+        return await job.run_mutation(Request(drop_database=drop))
+    drop = DropDatabase(observed_version=_ABSENT_VERSION if head.HasField("failure") else head.snapshot.version)
+    try:
+        return await job.run_mutation(Request(drop_database=drop))
+    except VersionConflictError:
+        # The leader found a namesake, so the name had no database at some moment of this call.
+        message = (
+            f"Database '{job.database}' did not exist during this call. The one that was created since is unchanged"
+        )
+        failure = failures.Failure(code=failures.DATABASE_NOT_FOUND, outcome_class=failures.REFUSED, message=message)
+        raise create_rejection(failure) from None
