@@ -13,7 +13,7 @@ A review showed that the timeout still covers the copy of a segment that only on
 No bounded set of reads is exact. While its record is stalled, a writer can reach any slot, and the store can lose all segments but the last. Bounding the writer instead would let one stalled key stop all commits of a node.
 
 **Tests.** `LostSegmentTest.standbyFindsIsolatedSegmentsInLongStream` was the expected failure. Also `failedListingHidesNoLoss` and `failoverCompletesIfItsListingOutlastsOneAttempt`.
-The tests of the undone fix keep their limits, as the expected failures of `ListingDelayTest`.
+`ListingDelayTest` checks that a failover waits for the listing, and then completes.
 `readerOfLongStreamFindsLaterLoss` now also deletes late copies of its lost segment: with the changed request sequence, one arrived after the deletion, so nothing was lost.
 
 **Cost.** A failover or a read without a leader takes one sequential request for each 1,000 keys of the stream, and fails while listings fail. A candidate that is not a current standby lists twice.

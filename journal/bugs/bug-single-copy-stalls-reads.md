@@ -9,4 +9,4 @@
 **Why it stays.** The same objects remain if two zones had confirmed the segment and one was then restored from a backup. Omitting the segment could hide an acknowledged commit, and including it
 without a published end could show one that a later takeover excludes. Waiting is the only answer that is right in both cases.
 
-**Test.** `SingleCopyReadTest` is expected to fail.
+**Test.** `SingleCopyReadTest` checks that the read completes after the outage.

@@ -3,68 +3,69 @@ package io.varve.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.engine.shard.Leadership;
+import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The availability that S15 costs: only a complete listing shows that no segment proves a loss. */
+/** Only a complete listing shows that no segment proves a loss (S15). So a failover and a read wait for one, and then complete. */
 final class ListingDelayTest {
-    private static final String REASON = "A gap counts only after a complete listing (S15)";
-
     private final LostSegmentTest scenario = new LostSegmentTest();
 
-    @Test
-    @ExpectedToFail(value = REASON, withExceptions = AssertionError.class)
-    void failoverAndReadsOfShortStreamNeedNoListing() {
-        verifyFailoverAndReadWithoutListing(3);
-    }
-
-    @Test
-    @ExpectedToFail(value = REASON, withExceptions = AssertionError.class)
-    void failoverAndReadsOfLongStreamNeedNoListing() {
-        verifyFailoverAndReadWithoutListing(LostSegmentTest.LONG_LOG_COMMIT_COUNT);
-    }
-
-    private void verifyFailoverAndReadWithoutListing(int commitCount) {
+    @ParameterizedTest
+    @ValueSource(ints = {3, LostSegmentTest.LONG_LOG_COMMIT_COUNT})
+    void failoverAndReadCompleteOnceListingsAnswer(int commitCount) {
         scenario.commitAndKillLeader(commitCount);
         scenario.second.connection.holdRequests("list .*");
         scenario.reader.connection.holdRequests("list .*");
 
         CompletableFuture<Response> read = scenario.reader.startStoreRead(0);
+        CompletableFuture<Leadership> takeover = scenario.second.startTakeover(0);
+        scenario.runSeconds(5);
+        assertThat(read).isNotDone();
+        assertThat(takeover).isNotDone();
+
+        scenario.reader.connection.releaseRequests();
         scenario.runSeconds(3);
         assertThat(read)
                 .isCompletedWithValueMatching(response -> response.getSnapshot().getVersion() == commitCount);
-        CompletableFuture<Leadership> takeover = scenario.second.startTakeover(0);
+        scenario.second.connection.releaseRequests();
         scenario.runSeconds(5);
-
         assertThat(takeover).isCompleted();
+        assertThat(scenario.second.commitBlock(0)).isEqualTo(commitCount + 1);
     }
 
     @Test
-    @ExpectedToFail(value = REASON, withExceptions = AssertionError.class)
-    void failoverSurvivesFailedListings() {
+    void failoverCompletesOnceListingsSucceed() {
         scenario.commitAndKillLeader(3);
-        scenario.failListings();
-
+        Cancellable fault = scenario.failListings();
         CompletableFuture<Leadership> takeover = scenario.second.startTakeover(0);
-        scenario.runSeconds(20);
+        scenario.runSeconds(10);
+        assertThat(takeover).isCompletedExceptionally();
 
-        assertThat(takeover).isCompleted();
+        fault.cancel();
+        CompletableFuture<Leadership> retry = scenario.second.startTakeover(0);
+        scenario.runSeconds(1);
+        assertThat(retry).isCompleted();
         assertThat(scenario.second.commitBlock(0)).isEqualTo(4);
     }
 
+    /** Without a standby, the walk and the seal each list the stream. */
     @Test
-    @ExpectedToFail(value = REASON, withExceptions = AssertionError.class)
-    void failoverDoesNotWaitForLongListing() {
+    void failoverTakesAtMostTwoListings() {
+        int pageCount = 30;
+        Duration latency = Duration.ofMillis(50);
         scenario.commitAndKillLeader(3);
-        scenario.addBacklogKeys(30_000);
-        scenario.second.connection.setFixedLatency(Duration.ofMillis(50));
+        scenario.addBacklogKeys(pageCount * 1_000);
+        scenario.second.connection.setFixedLatency(latency);
 
         CompletableFuture<Leadership> takeover = scenario.second.startTakeover(0);
-        scenario.environment.runFor(Duration.ofMillis(1_400));
+        scenario.environment.runFor(latency.multipliedBy(2L * pageCount).plusMillis(500));
 
         assertThat(takeover).isCompleted();
+        assertThat(scenario.second.commitBlock(0)).isEqualTo(4);
     }
 }

@@ -8,18 +8,22 @@ import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReadAfterLeaderFailureTest extends StreamTestBase {
+    /** The key that does not answer could hold the only copy of an acknowledged segment. */
     @Test
-    @ExpectedToFail("The key that does not answer could hold the only copy of an acknowledged segment")
-    void latestVersionIsReadableWhileOneKeyOfTheNextSlotIsLocked() {
+    void readWaitsWhileOneKeyOfASlotIsLocked() {
+        long version = first.commitBlock(0);
         first.process.kill();
         reader.connection.holdRequests("get log/.*/\\d+");
         CompletableFuture<Response> read = reader.startStoreRead(0);
         runSeconds(10);
+        assertThat(read).isNotDone();
 
-        assertThat(read).isCompletedWithValueMatching(Response::hasSnapshot);
+        reader.connection.releaseRequests();
+        runSeconds(1);
+        assertThat(read)
+                .isCompletedWithValueMatching(response -> response.getSnapshot().getVersion() == version);
     }
 
     @Test

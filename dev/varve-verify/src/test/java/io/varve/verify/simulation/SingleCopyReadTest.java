@@ -12,14 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SingleCopyReadTest extends StreamTestBase {
+    /** Only a published end decides a segment that one zone holds (S15). */
     @Test
-    @ExpectedToFail(
-            value = "Only a published end decides a segment that one zone holds (S15)",
-            withExceptions = AssertionError.class)
-    void nodeReadsLogThatEndsInOneZoneWhileTheMainStoreRefusesWrites() {
+    void readOfLogThatEndsInOneZoneWaitsUntilTheMainStoreAcceptsWrites() {
         Host leader = new Host("leader", SimulatedZones.URIS.subList(0, 3));
         leader.takeOver(0);
         leader.holdSlotWrites(1, 2);
@@ -30,8 +27,14 @@ final class SingleCopyReadTest extends StreamTestBase {
 
         CompletableFuture<Response> read = reader.startStoreRead(0);
         runSeconds(10);
+        assertThat(read).isNotDone();
 
+        reader.connection.releaseRequests();
+        runSeconds(3);
         assertThat(read).isCompletedWithValueMatching(Response::hasSnapshot);
+        second.takeOver(0);
+        assertThat(awaitVersion(second.startLeaderRead()))
+                .isEqualTo(read.join().getSnapshot().getVersion());
     }
 
     /** One batch of seals covers 32 slots. */
