@@ -11,7 +11,8 @@
 | Refuse every pipe | Not built. A plain append of a part loses nothing, and is what other database clients do |
 | **Refuse a pipe for anything but a plain append, and add `--from-command`** | Chosen. The command is then the parent, and sees the exit status |
 
-Parquet and Arrow end with a marker, so they may come from a pipe. A JSON array has one too, but its reader also accepts JSON Lines. Stdin that is redirected from a file is no pipe.
+The first version allowed Parquet and Arrow, because they end with a marker. An independent test disproved that: pyarrow's `with` block writes the marker after an exception too.
+It also showed that a command that inherits stdin brings the pipe back, so its stdin is now unreadable. An empty one would let `--from-command cat` empty a table. Stdin that is redirected from a file is no pipe.
 
 `--from-command` runs bash with `errexit` and `pipefail`. With `sh -c`, a failed `dump` in `dump | filter` would exit with 0, which is the original bug.
 Debian 12's `sh` has no `pipefail`. `commit` streams the output. `import` reads its input more than once, so it stores the output in a temporary file.

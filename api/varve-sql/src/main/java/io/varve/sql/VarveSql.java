@@ -10,6 +10,7 @@ import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
 import io.varve.client.VersionExpiredException;
 import io.varve.sql.file.ImportOptions;
+import io.varve.sql.internal.Pipes;
 import io.varve.sql.internal.TemporaryDirectory;
 import io.varve.sql.internal.importer.Importer;
 import io.varve.sql.internal.query.Exporter;
@@ -46,7 +47,7 @@ public final class VarveSql {
 
     /**
      * Writes the rows of {@code files} in one version, and creates the table if it is absent. The path "-" is stdin. A pipe
-     * with CSV or JSON can only be appended, without a key, a request id or an offset, because it may have ended early.
+     * can only be appended, without a key, a request id or an offset, because it may have ended early.
      */
     public static ImportResult importFiles(
             Database database,
@@ -62,7 +63,9 @@ public final class VarveSql {
         Job job = database.newJob(write.idempotencyKey(), write.requestId());
         List<String> fileNames = files.stream().map(Path::toString).toList();
         return job.runSteps(() -> {
-            Importer.checkPipes(fileNames, options, job, !write.offsets().isEmpty());
+            boolean removesRows = !options.getUpsertKey().isEmpty() || options.getReplaceCondition() != null;
+            fileNames.forEach(name -> Pipes.checkPlainAppend(
+                    name, job, removesRows, !write.offsets().isEmpty()));
             try (PendingSession session = new PendingSession()) {
                 job.beginRun();
                 Importer importer = new Importer(session.awaitSession(), fileNames, options);

@@ -38,7 +38,7 @@ class InterruptedCommandTest extends TableCommandTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--add=-", "--from-command=cat --idempotency-key=job"})
+    @ValueSource(strings = {"--add=-", "--from-command='cat /proc/$PPID/fd/0' --idempotency-key=job"})
     void signalBeforeEndOfStdinCommitsNothing(String input) throws Exception {
         Process process = startCommand("commit " + database + " --table=raw " + input);
         // The write exceeds the capacity of the pipe, so it returns once the command reads stdin.
@@ -50,7 +50,7 @@ class InterruptedCommandTest extends TableCommandTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"-", "--from-command=cat --idempotency-key=job"})
+    @ValueSource(strings = {"-", "--from-command='cat /proc/$PPID/fd/0' --idempotency-key=job"})
     void importFromStdinReportsSignal(String input) throws Exception {
         Process process = startCommand("import " + database + " events --format=csv " + input);
         process.getOutputStream().write(("id,name\n" + "1,a\n".repeat(400_000)).getBytes(UTF_8));
@@ -80,8 +80,8 @@ class InterruptedCommandTest extends TableCommandTestBase {
             strings = {
                 "commit %s --table=raw --add=-",
                 "import %s events - --format=csv",
-                "commit %s --table=raw --from-command=\"trap '' TERM; cat\" --idempotency-key=job",
-                "import %s events --format=csv --from-command=\"trap '' TERM; cat\" --idempotency-key=job"
+                "commit %s --table=raw --from-command=\"trap '' TERM; cat /proc/\\$PPID/fd/0\" --idempotency-key=job",
+                "import %s events --format=csv --from-command=\"trap '' TERM; cat /proc/\\$PPID/fd/0\" --idempotency-key=job"
             })
     void signalThatTheJvmHasNotHandledCommitsNothing(String input) throws Exception {
         Process process = startCommand(input.replace("%s", database));
@@ -95,7 +95,8 @@ class InterruptedCommandTest extends TableCommandTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"kill $$", "exit 3", "false | cat", "false; true", "head -c 20000000 /dev/zero; false"})
+    @ValueSource(
+            strings = {"kill $$", "exit 3", "false | cat", "false; true", "cat", "head -c 20000000 /dev/zero; false"})
     void failedProducerCommitsNothing(String ending) throws Exception {
         for (String command : List.of("commit %s --table=raw", "import %s events --format=csv")) {
             String arguments = command.replace("%s", database)
@@ -113,20 +114,23 @@ class InterruptedCommandTest extends TableCommandTestBase {
             strings = {
                 "commit %s --table=raw --add=- --idempotency-key=job",
                 "commit %s --table=raw --add=- --request-id=%i",
-                "commit %s --table=raw --add=- --remove=1",
+                "commit %s --table=raw --add=- --remove=2",
                 "commit %s --table=raw --add=/dev/stdin --advance-offset=orders=0:1",
                 "import %s events - --format=jsonl --replace-where=true",
                 "import %s events - --format=json --upsert-key=id",
+                "import %s events - --format=arrow --replace-where=true",
+                "import %s events - --format=parquet --idempotency-key=job",
                 "import %s events - --format=csv --idempotency-key=job",
                 "import %s events - --format=jsonl --request-id=%i",
                 "import %s events /dev/stdin --format=jsonl --advance-offset=orders=0:1"
             })
     void pipeIsRefusedUnlessItsCommitOnlyAppends(String command) throws Exception {
-        Path file = Files.writeString(
-                directory.resolve("rows.jsonl"), command.contains("csv") ? "id\n1\n" : "{\"id\":1}\n");
-        runJson("commit", database, "--table=raw", "--add=" + file).assertExitCode(0);
         runJson("import", database, "events", "--format=csv", "--from-command=echo id; echo 7")
                 .assertExitCode(0);
+        Path file = directory.resolve(
+                "rows." + (command.contains("--format") ? command.replaceAll(".*--format=(\\w+).*", "$1") : "csv"));
+        runJson("export", database, "events", "--file=" + file).assertExitCode(0);
+        runJson("commit", database, "--table=raw", "--add=" + file).assertExitCode(0);
         String varve = formatCommand(command.replace("%s", database)
                 .replace("%i", RequestId.generate().toString()));
 
@@ -138,26 +142,6 @@ class InterruptedCommandTest extends TableCommandTestBase {
         // A redirected file is complete, and the refusal has left the key or the id usable.
         assertThat(startProcess("sh", "-c", varve + " <" + file).waitFor()).isZero();
         assertThat(getLatestVersion()).isEqualTo(3);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"parquet", "arrow"})
-    void pipeWithEndMarkerReplacesRowsOnlyIfComplete(String format) throws Exception {
-        Path file = directory.resolve("rows." + format);
-        runJson("import", database, "events", "--format=csv", "--from-command=echo id; seq 1000")
-                .assertExitCode(0);
-        runJson("export", database, "events", "--file=" + file).assertExitCode(0);
-        String varve = formatCommand("import " + database + " events - --replace-where=true --format=" + format);
-
-        for (long byteCount : List.of(0L, Files.size(file) / 2, Files.size(file) - 8)) {
-            assertThat(startProcess("sh", "-c", "head -c " + byteCount + " " + file + " | " + varve)
-                            .waitFor())
-                    .isEqualTo(1);
-        }
-        assertThat(getLatestVersion()).isEqualTo(1);
-        assertThat(startProcess("sh", "-c", "cat " + file + " | " + varve).waitFor())
-                .isZero();
-        assertThat(getLatestVersion()).isEqualTo(2);
     }
 
     @ParameterizedTest

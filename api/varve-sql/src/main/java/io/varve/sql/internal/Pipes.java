@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Decides what an input without an end marker may commit. The end of a pipe looks the same whether its producer finished or
- * failed. A plain append of a part loses nothing, because the rest can be appended later. Any other commit would destroy data,
- * or use up an identity that the complete input needs.
+ * Decides what may be committed from a pipe, whose end looks the same whether its producer finished or failed. An end marker proves
+ * nothing, because writers add it when they are closed after an error too. A plain append of a part loses nothing, because the rest can be
+ * appended later. Any other commit would destroy data, or use up an identity that the complete input needs.
  */
 public final class Pipes {
     private Pipes() {}

@@ -15,8 +15,8 @@ public final class ProducerOutput extends InputStream {
     /** Starts {@code command}. */
     public ProducerOutput(String command) throws IOException {
         // Without these options, a failure in "dump | filter" or in "dump; dump" could exit with 0.
-        process = new ProcessBuilder("bash", "-o", "errexit", "-o", "pipefail", "-c", command)
-                .redirectInput(Redirect.INHERIT)
+        // A stdin that cannot be read fails a filter, which would pass on an incomplete pipe, or an empty input.
+        process = new ProcessBuilder("bash", "-o", "errexit", "-o", "pipefail", "-c", "exec 0>/dev/null; " + command)
                 .redirectError(Redirect.INHERIT)
                 .start();
     }

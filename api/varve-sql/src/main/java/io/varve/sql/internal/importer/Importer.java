@@ -10,9 +10,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Ascii;
-import io.varve.client.Job;
 import io.varve.sql.file.ImportOptions;
-import io.varve.sql.internal.Pipes;
 import io.varve.sql.internal.query.SqlSession;
 import io.varve.table.ArrowRows;
 import io.varve.table.Column;
@@ -83,14 +81,6 @@ public final class Importer {
         for (String name : fileNames) {
             files.add(InputFile.open(session, name, options));
         }
-    }
-
-    /** Refuses the pipes whose truncation would go unnoticed and do harm. Parquet and Arrow have end markers. */
-    public static void checkPipes(List<String> fileNames, ImportOptions options, Job job, boolean advancesOffset) {
-        boolean removesRows = !options.getUpsertKey().isEmpty() || options.getReplaceCondition() != null;
-        fileNames.stream()
-                .filter(name -> !InputFile.getFormat(name, options).isBinary())
-                .forEach(name -> Pipes.checkPlainAppend(name, job, removesRows, advancesOffset));
     }
 
     public long getTotalBytes() {

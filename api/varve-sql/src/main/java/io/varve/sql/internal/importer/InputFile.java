@@ -48,15 +48,11 @@ record InputFile(String name, long sizeBytes, String contentDigest, SourceFile s
     private static final long HASHED_CHUNK_BYTES = 32 << 20;
     private static final Set<Integer> UTF_16_BYTE_ORDER_MARKS = Set.of(0xFEFF, 0xFFFE);
 
-    static FileFormat getFormat(String name, ImportOptions options) {
-        return Optional.ofNullable(options.getFormat())
+    static InputFile open(SqlSession session, String name, ImportOptions options) throws IOException {
+        FileFormat format = Optional.ofNullable(options.getFormat())
                 .or(() -> FileFormat.fromFileName(name.replaceFirst("\\.gz$", "")))
                 .orElseThrow(() -> new IllegalArgumentException(
                         "The format of '" + name + "' is unknown; pass --format csv, json, jsonl, parquet or arrow"));
-    }
-
-    static InputFile open(SqlSession session, String name, ImportOptions options) throws IOException {
-        FileFormat format = getFormat(name, options);
         checkArgument(
                 name.equals("-") || (Files.isReadable(Path.of(name)) && !Files.isDirectory(Path.of(name))),
                 "Cannot read '%s': no such readable file",
