@@ -46,6 +46,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <test.maxHeap>4g</test.maxHeap>
     <!-- FutureReturnValueIgnored is off because it flags every terminal whenComplete callback. -->
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.arguments>
   </properties>
@@ -351,7 +352,7 @@
           <version>3.6.1</version>
           <configuration>
             <!-- CI runs many test JVMs at once. Each would otherwise grow to a quarter of the memory. -->
-            <argLine>-XX:+UseParallelGC -XX:ReservedCodeCacheSize=1g -Xms768m -Xmx4g --add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
+            <argLine>-XX:+UseParallelGC -XX:ReservedCodeCacheSize=1g -Xms768m -Xmx${test.maxHeap} --add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
             <!-- Child JVMs inherit this. Few of them live long enough for the optimizing compiler or a large heap to pay off. -->
             <environmentVariables>
               <JDK_JAVA_OPTIONS>-Xms64m -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:-UsePerfData -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</JDK_JAVA_OPTIONS>

@@ -1,16 +1,36 @@
-# The stages of .ci/run. Each has one command, and make starts them in the order of `all`.
+# The stages of .ci/run. Each has one command, and make starts them in the order of `all` or `quick`: the longest first.
 
 TOOLS := $(CURDIR)/target/ci-tools
 PYTHON_TOOLS := $(CURDIR)/target/ci-python
+# The newest version for which conda-forge has all of the package's dependencies. DuckDB has no later build there.
+NEWEST_PYTHON := 3.13
+NEWEST_PYTHON_TOOLS := $(PYTHON_TOOLS)-$(NEWEST_PYTHON)
 export PATH := $(PATH):$(TOOLS)/bin:$(TOOLS)/node_modules/.bin
 # Several Maven processes download into one repository.
 export MAVEN_ARGS := --batch-mode --no-transfer-progress -Daether.syncContext.named.factory=file-lock \
     -Daether.syncContext.named.nameMapper=file-gav -Daether.syncContext.named.time=600 $(MAVEN_ARGS)
 
-RUN = .ci/run-stage $@
+# The seconds that a stage needs on 32 cores, beside the other stages. Its timeout is three times that. The default is a
+# floor, because any stage may have to download its dependencies.
+DEFAULT_SECONDS := 300
+SECONDS_verify := 720
+SECONDS_cpu-bound-tests := 720
+SECONDS_release := 480
+SECONDS_slow-tests-varve-sql := 480
+SECONDS_slow-tests-varve-verify := 420
+SECONDS_python-tests := 420
+SECONDS_newest-python-tests := 420
+# A smaller machine gives each stage fewer threads. Set this variable on a busy one.
+TIMEOUT_FACTOR ?= $(shell echo $$((3 * ((31 + $(CORE_COUNT)) / $(CORE_COUNT)))))
+
+RUN = .ci/run-stage $@ $$(($(TIMEOUT_FACTOR) * $(or $(SECONDS_$@),$(DEFAULT_SECONDS))))
 CREATE_ENVIRONMENT := micromamba create --yes --quiet --override-channels --channel conda-forge --prefix
 THREAD_COUNT := $(shell echo $$(($(CORE_COUNT) / 8 + 2)))
 FORK_COUNT := $(shell echo $$((($(CORE_COUNT) + 15) / 16)))
+CPU_BOUND_THREAD_COUNT := $(shell echo $$(($(CORE_COUNT) / 2 + 1)))
+PARALLELISM = $(foreach key,parallelism max-pool-size,-Djunit.jupiter.execution.parallel.config.fixed.$(key)=$1)
+# Work that does not depend on real time yields its cores to the tests that do.
+LOW_PRIORITY := renice --priority 19 --pid $$$$
 
 # Two builds cannot share a directory. $(call ENTER_COPY,NAME) copies the checkout, and enters the copy.
 ENTER_COPY = mkdir -p $(SCRATCH_DIRECTORY)/$1/target; \
@@ -23,46 +43,75 @@ PRIVATE_MAVEN := ./mvnw -Dquick -Dmaven.repo.local=$(SCRATCH_DIRECTORY)/reposito
 TEST_MODULE := cd $(SCRATCH_DIRECTORY)/slow; $(PRIVATE_MAVEN) surefire:test --projects
 
 MODULES := $(patsubst %/src/test,%,$(wildcard */*/src/test))
-LONGEST_MODULES := core/varve-server dev/varve-verify apps/varve-cli api/varve-sql dev/varve-tools dev/varve-bench examples/kafka
-SLOW_STAGES := $(addprefix slow-tests-,$(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES))))
+LONGEST_MODULES := api/varve-sql dev/varve-verify apps/varve-cli dev/varve-tools core/varve-server core/varve-engine dev/varve-bench examples/kafka
+MODULE_NAMES := $(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES)))
+DEFAULT_STAGES := $(addprefix tests-,$(MODULE_NAMES))
+SLOW_STAGES := $(addprefix slow-tests-,$(MODULE_NAMES))
+RELEASE_STAGES := $(addprefix previous-release-,0.4.0 0.3.0 0.2.0 0.1.0)
 MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml))
 
-.PHONY: all tools python-tools previous-releases verify build rule-mutations python-checks python-tests release $(SLOW_STAGES) $(MODEL_STAGES)
-all: tools build verify previous-releases python-tools release python-tests rule-mutations $(MODEL_STAGES) $(SLOW_STAGES) python-checks
+ALL_STAGES := build tools verify cpu-bound-tests $(RELEASE_STAGES) python-tools newest-python-tools release \
+    python-tests newest-python-tests $(MODEL_STAGES) rule-mutations $(SLOW_STAGES) python-checks test-classes
+QUICK_STAGES := build tools static-checks python-tools python-tests rule-mutations $(DEFAULT_STAGES) python-checks
+
+.PHONY: all quick $(sort $(ALL_STAGES) $(QUICK_STAGES))
+all: $(ALL_STAGES)
+quick: $(QUICK_STAGES)
 
 tools:
 	$(RUN) 'test -x $(TOOLS)/bin/garage || $(CREATE_ENVIRONMENT) $(TOOLS) ruff=0.16 mypy=2.3 jq minio-server garage=2.2; \
 	    test -x $(TOOLS)/node_modules/.bin/azurite-blob || \
 	    npm install --silent --no-audit --no-fund --ignore-scripts --prefix $(TOOLS) azurite@3.35.0'
 
-# The two environments share a package cache.
+# The environments share a package cache, so they are created in turn. This one has the oldest supported versions.
 python-tools: tools
 	$(RUN) 'test -x $(PYTHON_TOOLS)/bin/pytest || $(CREATE_ENVIRONMENT) $(PYTHON_TOOLS) python=3.11 pip setuptools pytest=9 mypy=2.3 \
 	    types-protobuf grpcio=1.71 grpcio-tools=1.71 protobuf=5.29 pyarrow=20 python-duckdb=1.5 python-xxhash pandas=3 polars=1 anyio=4'
 
-previous-releases:
-	$(RUN) 'for version in 0.1.0 0.2.0 0.3.0; do .ci/build-previous-release $$version; done'
+newest-python-tools: python-tools
+	$(RUN) 'test -x $(NEWEST_PYTHON_TOOLS)/bin/pytest || $(CREATE_ENVIRONMENT) $(NEWEST_PYTHON_TOOLS) python=$(NEWEST_PYTHON) pip setuptools \
+	    pytest=9 grpcio=1.78 protobuf=6 pyarrow=24 python-duckdb=1.5 python-xxhash pandas=3 polars=1 anyio=4'
+
+$(RELEASE_STAGES): previous-release-%:
+	$(RUN) '.ci/build-previous-release $*'
 
 # The README's command: the formatter, Error Prone, NullAway and the default tests. The profile adds the benchmark's peer drivers.
 verify: tools
 	$(RUN) './mvnw verify -Ppeers --threads $(THREAD_COUNT)'
 
+# With the stages tests-MODULE, this does the work of `verify`, but no module's tests wait for those of another.
+static-checks:
+	$(RUN) './mvnw verify -Ppeers --threads $(THREAD_COUNT) -DskipTests'
+
 build:
 	$(RUN) '$(call ENTER_COPY,slow); $(PRIVATE_MAVEN) --threads $(THREAD_COUNT) -DskipTests install'
 
-$(SLOW_STAGES): slow-tests-%: tools build
-	$(RUN) '$(TEST_MODULE) $(filter %/$*,$(MODULES)) -Dgroups=slow -DexcludedGroups= -DforkCount=$(FORK_COUNT)'
+$(DEFAULT_STAGES): tests-%: tools build
+	$(RUN) '$(TEST_MODULE) $(filter %/$*,$(MODULES)) -DtempDir=$@ -DforkCount=$(FORK_COUNT)'
 
-slow-tests-varve-tools: previous-releases
+$(SLOW_STAGES): slow-tests-%: tools build
+	$(RUN) '$(TEST_MODULE) $(filter %/$*,$(MODULES)) -Dgroups=slow -DexcludedGroups=$(EXCLUDED_TAGS) -DforkCount=$(FORK_COUNT)'
+
+slow-tests-varve-tools: $(RELEASE_STAGES)
+slow-tests-varve-server: EXCLUDED_TAGS := cpu-bound
+
+# These tests simulate load in virtual time. Each method and seed runs concurrently, because a class alone needs up to 11 minutes of CPU time.
+cpu-bound-tests: build
+	$(RUN) '$(LOW_PRIORITY); $(TEST_MODULE) core/varve-server -Dgroups=cpu-bound -DexcludedGroups= -DtempDir=$@ \
+	    -Djunit.jupiter.execution.parallel.mode.default=concurrent $(call PARALLELISM,$(CPU_BOUND_THREAD_COUNT)) \
+	    -Dtest.maxHeap=$$(($(CPU_BOUND_THREAD_COUNT) + 3))g'
+
+test-classes: verify $(SLOW_STAGES) cpu-bound-tests rule-mutations
+	$(RUN) '.ci/check-test-classes $(patsubst %,target/ci-logs/%.log,$^)'
 
 # Breaks each safety rule in turn, and requires a check to notice.
 rule-mutations: build
-	$(RUN) '$(TEST_MODULE) dev/varve-verify -Dtest=RuleMutations -DtempDir=mutations \
-	    -Djunit.jupiter.execution.parallel.config.fixed.parallelism=$(THREAD_COUNT) \
-	    -Djunit.jupiter.execution.parallel.config.fixed.max-pool-size=$(THREAD_COUNT) -Dmaven.test.redirectTestOutputToFile=false'
+	$(RUN) '$(TEST_MODULE) dev/varve-verify -Dtest=RuleMutations -DtempDir=$@ \
+	    $(call PARALLELISM,$(THREAD_COUNT)) -Dmaven.test.redirectTestOutputToFile=false'
 
+$(MODEL_STAGES): DEFAULT_SECONDS := 600
 $(MODEL_STAGES): model-%:
-	$(RUN) 'dev/models/check-models dev/models/$*.pml'
+	$(RUN) '$(LOW_PRIORITY); dev/models/check-models dev/models/$*.pml'
 
 python-checks: python-tools
 	$(RUN) 'for directory in examples/python python; do \
@@ -70,9 +119,12 @@ python-checks: python-tools
 	    $(TOOLS)/bin/mypy --strict --cache-dir=/dev/null examples/python; \
 	    cd python; export PATH=$(PYTHON_TOOLS)/bin:$$PATH; ./generate-protocol --check; mypy --strict --cache-dir=/dev/null'
 
-# These two use fixed ports, so another run on this machine must wait.
+# These use fixed ports, so another run on this machine must wait.
 python-tests: python-tools
 	$(RUN) 'cd python; flock --close /tmp/varve-ci-$@.lock $(PYTHON_TOOLS)/bin/pytest --quiet -p no:cacheprovider'
 
-release: tools previous-releases
+newest-python-tests: newest-python-tools
+	$(RUN) 'cd python; VARVE_TEST_BASE_PORT=10510 flock --close /tmp/varve-ci-$@.lock $(NEWEST_PYTHON_TOOLS)/bin/pytest --quiet -p no:cacheprovider'
+
+release: tools $(firstword $(RELEASE_STAGES))
 	$(RUN) '$(call ENTER_COPY,release); flock --close /tmp/varve-ci-$@.lock .ci/check-release'

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Failovers in a cluster that has little spare CPU, and whose new processes start ten times slower. In virtual time. */
 @Tag("slow")
+@Tag("cpu-bound")
 @ParameterizedClass
 @MethodSource("listSeeds")
 class ColdRestartTest {

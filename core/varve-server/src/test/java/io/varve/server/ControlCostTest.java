@@ -8,6 +8,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios of {@link StabilityTest}, with probes and timers that cost as much CPU time as other work. */
 @Tag("slow")
+@Tag("cpu-bound")
 class ControlCostTest {
     private static final int SEARCHED_SEED_COUNT = 6;
 

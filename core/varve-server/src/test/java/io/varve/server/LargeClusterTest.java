@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("slow")
+@Tag("cpu-bound")
 class LargeClusterTest {
     private static final int NODE_COUNT = Integer.getInteger("varve.nodes", 100);
     private static final int SHARD_COUNT = Integer.getInteger("varve.shards", 128);

@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats fault tests whose limits once held only on their own seed (journal/bugs/bug-loosened-latency-tests.md). */
 @Tag("slow")
+@Tag("cpu-bound")
 class ManySeedsTest {
     private static final int SEED_COUNT = 24;
 

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** One node inherits the unsettled blocks of 128 busy shards, while its memory tables use half of their limit. In virtual time. */
 @Tag("slow")
+@Tag("cpu-bound")
 class PackRebuildTest {
     private static final int COMMITS_PER_SECOND = 10_000;
 

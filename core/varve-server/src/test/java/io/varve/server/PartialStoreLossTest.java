@@ -25,6 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node loses a part of the store, while its log and its heartbeat keep working. In virtual time. */
 @Tag("slow")
+@Tag("cpu-bound")
 class PartialStoreLossTest {
     private static final int SHARD_COUNT = 6;
 

@@ -7,6 +7,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The latency limits of {@link StabilityTest} that one seed misses. That class has the seed's other checks. */
 @Tag("slow")
+@Tag("cpu-bound")
 class StabilityLimitsTest {
     static final int SEED = 1;
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The invariants I1 to I5 of docs/placement.md, on 8 nodes with 256 shards and limited CPUs. In virtual time. */
 @Tag("slow")
+@Tag("cpu-bound")
 @ParameterizedClass
 @MethodSource("listSeeds")
 class StabilityTest {

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the sequential store requests from a crash to the next commit, with one latency for all requests. In virtual time. */
 @Tag("slow")
+@Tag("cpu-bound")
 class TakeoverRoundTripTest {
     private static final long STORE_LATENCY_MILLIS = 50;
     /** Release 0.3.0 needs 4.4 to 6.5 (journal/bugs/bug-slower-recovery-from-crash.md). */
