@@ -12,12 +12,16 @@ class CreateDatabase(_message.Message):
     def __init__(self) -> None: ...
 
 class DropDatabase(_message.Message):
-    __slots__ = ("force", "max_horizon")
+    __slots__ = ("force", "max_horizon", "observed_version", "unfinished_restore_id")
     FORCE_FIELD_NUMBER: _ClassVar[int]
     MAX_HORIZON_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_RESTORE_ID_FIELD_NUMBER: _ClassVar[int]
     force: bool
     max_horizon: int
-    def __init__(self, force: bool = ..., max_horizon: _Optional[int] = ...) -> None: ...
+    observed_version: int
+    unfinished_restore_id: int
+    def __init__(self, force: bool = ..., max_horizon: _Optional[int] = ..., observed_version: _Optional[int] = ..., unfinished_restore_id: _Optional[int] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("changes", "expected_version", "tables_unchanged", "message", "offsets", "transaction", "batch_count", "max_restore_version")
@@ -128,20 +132,22 @@ class StoredRange(_message.Message):
     def __init__(self, offset: _Optional[int] = ..., size: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class CommitReceipt(_message.Message):
-    __slots__ = ("version", "commit_time_ms", "request_id", "first_block_id", "added_block_count", "job")
+    __slots__ = ("version", "commit_time_ms", "request_id", "first_block_id", "added_block_count", "tag_id", "job")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     FIRST_BLOCK_ID_FIELD_NUMBER: _ClassVar[int]
     ADDED_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    TAG_ID_FIELD_NUMBER: _ClassVar[int]
     JOB_FIELD_NUMBER: _ClassVar[int]
     version: int
     commit_time_ms: int
     request_id: str
     first_block_id: int
     added_block_count: int
+    tag_id: int
     job: JobSummary
-    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., job: _Optional[_Union[JobSummary, _Mapping]] = ...) -> None: ...
+    def __init__(self, version: _Optional[int] = ..., commit_time_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., first_block_id: _Optional[int] = ..., added_block_count: _Optional[int] = ..., tag_id: _Optional[int] = ..., job: _Optional[_Union[JobSummary, _Mapping]] = ...) -> None: ...
 
 class JobSummary(_message.Message):
     __slots__ = ("arguments_digest", "result", "inputs_digest")
@@ -154,37 +160,23 @@ class JobSummary(_message.Message):
     def __init__(self, arguments_digest: _Optional[bytes] = ..., result: _Optional[_Iterable[int]] = ..., inputs_digest: _Optional[bytes] = ...) -> None: ...
 
 class GetLogPosition(_message.Message):
-    __slots__ = ("for_upload", "for_removal")
+    __slots__ = ("for_upload", "confirmed")
     FOR_UPLOAD_FIELD_NUMBER: _ClassVar[int]
-    FOR_REMOVAL_FIELD_NUMBER: _ClassVar[int]
+    CONFIRMED_FIELD_NUMBER: _ClassVar[int]
     for_upload: bool
-    for_removal: bool
-    def __init__(self, for_upload: bool = ..., for_removal: bool = ...) -> None: ...
+    confirmed: bool
+    def __init__(self, for_upload: bool = ..., confirmed: bool = ...) -> None: ...
 
 class LogStatus(_message.Message):
-    __slots__ = ("log_position", "upload_generation", "shard_time_us", "time_ms", "leader_time_ms", "epoch_clock")
+    __slots__ = ("log_position", "upload_generation", "shard_time_us")
     LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
-    TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    LEADER_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    EPOCH_CLOCK_FIELD_NUMBER: _ClassVar[int]
     log_position: int
     upload_generation: int
     shard_time_us: int
-    time_ms: int
-    leader_time_ms: int
-    epoch_clock: EpochClock
-    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ..., time_ms: _Optional[int] = ..., leader_time_ms: _Optional[int] = ..., epoch_clock: _Optional[_Union[EpochClock, _Mapping]] = ...) -> None: ...
+    def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ...) -> None: ...
 
 class EpochClock(_message.Message):
-    __slots__ = ("start_position", "end_position", "start_shard_time_us", "start_time_ms")
-    START_POSITION_FIELD_NUMBER: _ClassVar[int]
-    END_POSITION_FIELD_NUMBER: _ClassVar[int]
-    START_SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
-    START_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    start_position: int
-    end_position: int
-    start_shard_time_us: int
-    start_time_ms: int
-    def __init__(self, start_position: _Optional[int] = ..., end_position: _Optional[int] = ..., start_shard_time_us: _Optional[int] = ..., start_time_ms: _Optional[int] = ...) -> None: ...
+    __slots__ = ()
+    def __init__(self) -> None: ...

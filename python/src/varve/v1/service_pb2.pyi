@@ -35,7 +35,7 @@ class ResponseBatch(_message.Message):
     def __init__(self, call_ids: _Optional[_Iterable[int]] = ..., responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("database", "request_id", "idempotency_key", "log_position", "internal", "timeout_ms", "job", "client_time_ms", "run_start", "receiver", "min_issue_time_ms", "bounded_drop", "bounded_expiry", "commit", "get_log_position", "get_snapshot", "list_blocks", "read_block", "peer", "create_database", "drop_database", "get_outcome", "resolve", "list_tables", "list_history", "list_databases", "get_cluster_status", "create_tag", "delete_tag", "list_tags", "restore", "watch", "expire_versions", "estimate_release", "get_erasure", "list_offsets", "set_policy", "list_policies", "get_usage", "begin_transaction", "stage_batch", "renew_transaction", "rollback_transaction", "resume_transaction", "abort_transaction", "get_transaction", "list_transactions", "list_batches", "commit_rows", "encode_rows", "read_rows", "restore_page")
+    __slots__ = ("database", "request_id", "idempotency_key", "log_position", "internal", "timeout_ms", "job", "client_time_ms", "run_start", "receiver", "witnessed_positions", "min_issue_time_ms", "commit", "get_log_position", "get_snapshot", "list_blocks", "read_block", "peer", "create_database", "drop_database", "get_outcome", "resolve", "list_tables", "list_history", "list_databases", "get_cluster_status", "create_tag", "delete_tag", "list_tags", "restore", "watch", "expire_versions", "estimate_release", "get_erasure", "list_offsets", "set_policy", "list_policies", "get_usage", "begin_transaction", "stage_batch", "renew_transaction", "rollback_transaction", "resume_transaction", "abort_transaction", "get_transaction", "list_transactions", "list_batches", "commit_rows", "encode_rows", "read_rows", "restore_page")
     DATABASE_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
@@ -46,9 +46,8 @@ class Request(_message.Message):
     CLIENT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     RUN_START_FIELD_NUMBER: _ClassVar[int]
     RECEIVER_FIELD_NUMBER: _ClassVar[int]
+    WITNESSED_POSITIONS_FIELD_NUMBER: _ClassVar[int]
     MIN_ISSUE_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    BOUNDED_DROP_FIELD_NUMBER: _ClassVar[int]
-    BOUNDED_EXPIRY_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     GET_LOG_POSITION_FIELD_NUMBER: _ClassVar[int]
     GET_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
@@ -98,9 +97,8 @@ class Request(_message.Message):
     client_time_ms: int
     run_start: RunStart
     receiver: _cluster_pb2.NodeIdentity
+    witnessed_positions: _containers.RepeatedCompositeFieldContainer[EpochPosition]
     min_issue_time_ms: int
-    bounded_drop: _commit_pb2.DropDatabase
-    bounded_expiry: _history_pb2.ExpireVersions
     commit: _commit_pb2.Commit
     get_log_position: _commit_pb2.GetLogPosition
     get_snapshot: _read_pb2.GetSnapshot
@@ -140,16 +138,17 @@ class Request(_message.Message):
     encode_rows: _rows_pb2.EncodeRows
     read_rows: _rows_pb2.ReadRows
     restore_page: _backup_pb2.RestorePage
-    def __init__(self, database: _Optional[str] = ..., request_id: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., log_position: _Optional[int] = ..., internal: _Optional[_Union[_internal_pb2.InternalContext, _Mapping]] = ..., timeout_ms: _Optional[int] = ..., job: _Optional[_Union[JobContext, _Mapping]] = ..., client_time_ms: _Optional[int] = ..., run_start: _Optional[_Union[RunStart, _Mapping]] = ..., receiver: _Optional[_Union[_cluster_pb2.NodeIdentity, _Mapping]] = ..., min_issue_time_ms: _Optional[int] = ..., bounded_drop: _Optional[_Union[_commit_pb2.DropDatabase, _Mapping]] = ..., bounded_expiry: _Optional[_Union[_history_pb2.ExpireVersions, _Mapping]] = ..., commit: _Optional[_Union[_commit_pb2.Commit, _Mapping]] = ..., get_log_position: _Optional[_Union[_commit_pb2.GetLogPosition, _Mapping]] = ..., get_snapshot: _Optional[_Union[_read_pb2.GetSnapshot, _Mapping]] = ..., list_blocks: _Optional[_Union[_read_pb2.ListBlocks, _Mapping]] = ..., read_block: _Optional[_Union[_read_pb2.ReadBlock, _Mapping]] = ..., peer: _Optional[_Union[_peer_pb2.PeerRequest, _Mapping]] = ..., create_database: _Optional[_Union[_commit_pb2.CreateDatabase, _Mapping]] = ..., drop_database: _Optional[_Union[_commit_pb2.DropDatabase, _Mapping]] = ..., get_outcome: _Optional[_Union[GetOutcome, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., list_tables: _Optional[_Union[_read_pb2.ListTables, _Mapping]] = ..., list_history: _Optional[_Union[_read_pb2.ListHistory, _Mapping]] = ..., list_databases: _Optional[_Union[_read_pb2.ListDatabases, _Mapping]] = ..., get_cluster_status: _Optional[_Union[_cluster_pb2.GetClusterStatus, _Mapping]] = ..., create_tag: _Optional[_Union[_history_pb2.CreateTag, _Mapping]] = ..., delete_tag: _Optional[_Union[_history_pb2.DeleteTag, _Mapping]] = ..., list_tags: _Optional[_Union[_history_pb2.ListTags, _Mapping]] = ..., restore: _Optional[_Union[_history_pb2.Restore, _Mapping]] = ..., watch: _Optional[_Union[_history_pb2.Watch, _Mapping]] = ..., expire_versions: _Optional[_Union[_history_pb2.ExpireVersions, _Mapping]] = ..., estimate_release: _Optional[_Union[_history_pb2.EstimateRelease, _Mapping]] = ..., get_erasure: _Optional[_Union[_history_pb2.GetErasure, _Mapping]] = ..., list_offsets: _Optional[_Union[_offset_pb2.ListOffsets, _Mapping]] = ..., set_policy: _Optional[_Union[_policy_pb2.SetPolicy, _Mapping]] = ..., list_policies: _Optional[_Union[_policy_pb2.ListPolicies, _Mapping]] = ..., get_usage: _Optional[_Union[_policy_pb2.GetUsage, _Mapping]] = ..., begin_transaction: _Optional[_Union[_transaction_pb2.BeginTransaction, _Mapping]] = ..., stage_batch: _Optional[_Union[_transaction_pb2.StageBatch, _Mapping]] = ..., renew_transaction: _Optional[_Union[_transaction_pb2.RenewTransaction, _Mapping]] = ..., rollback_transaction: _Optional[_Union[_transaction_pb2.RollbackTransaction, _Mapping]] = ..., resume_transaction: _Optional[_Union[_transaction_pb2.ResumeTransaction, _Mapping]] = ..., abort_transaction: _Optional[_Union[_transaction_pb2.AbortTransaction, _Mapping]] = ..., get_transaction: _Optional[_Union[_transaction_pb2.GetTransaction, _Mapping]] = ..., list_transactions: _Optional[_Union[_transaction_pb2.ListTransactions, _Mapping]] = ..., list_batches: _Optional[_Union[_transaction_pb2.ListBatches, _Mapping]] = ..., commit_rows: _Optional[_Union[_rows_pb2.CommitRows, _Mapping]] = ..., encode_rows: _Optional[_Union[_rows_pb2.EncodeRows, _Mapping]] = ..., read_rows: _Optional[_Union[_rows_pb2.ReadRows, _Mapping]] = ..., restore_page: _Optional[_Union[_backup_pb2.RestorePage, _Mapping]] = ...) -> None: ...
+    def __init__(self, database: _Optional[str] = ..., request_id: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., log_position: _Optional[int] = ..., internal: _Optional[_Union[_internal_pb2.InternalContext, _Mapping]] = ..., timeout_ms: _Optional[int] = ..., job: _Optional[_Union[JobContext, _Mapping]] = ..., client_time_ms: _Optional[int] = ..., run_start: _Optional[_Union[RunStart, _Mapping]] = ..., receiver: _Optional[_Union[_cluster_pb2.NodeIdentity, _Mapping]] = ..., witnessed_positions: _Optional[_Iterable[_Union[EpochPosition, _Mapping]]] = ..., min_issue_time_ms: _Optional[int] = ..., commit: _Optional[_Union[_commit_pb2.Commit, _Mapping]] = ..., get_log_position: _Optional[_Union[_commit_pb2.GetLogPosition, _Mapping]] = ..., get_snapshot: _Optional[_Union[_read_pb2.GetSnapshot, _Mapping]] = ..., list_blocks: _Optional[_Union[_read_pb2.ListBlocks, _Mapping]] = ..., read_block: _Optional[_Union[_read_pb2.ReadBlock, _Mapping]] = ..., peer: _Optional[_Union[_peer_pb2.PeerRequest, _Mapping]] = ..., create_database: _Optional[_Union[_commit_pb2.CreateDatabase, _Mapping]] = ..., drop_database: _Optional[_Union[_commit_pb2.DropDatabase, _Mapping]] = ..., get_outcome: _Optional[_Union[GetOutcome, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., list_tables: _Optional[_Union[_read_pb2.ListTables, _Mapping]] = ..., list_history: _Optional[_Union[_read_pb2.ListHistory, _Mapping]] = ..., list_databases: _Optional[_Union[_read_pb2.ListDatabases, _Mapping]] = ..., get_cluster_status: _Optional[_Union[_cluster_pb2.GetClusterStatus, _Mapping]] = ..., create_tag: _Optional[_Union[_history_pb2.CreateTag, _Mapping]] = ..., delete_tag: _Optional[_Union[_history_pb2.DeleteTag, _Mapping]] = ..., list_tags: _Optional[_Union[_history_pb2.ListTags, _Mapping]] = ..., restore: _Optional[_Union[_history_pb2.Restore, _Mapping]] = ..., watch: _Optional[_Union[_history_pb2.Watch, _Mapping]] = ..., expire_versions: _Optional[_Union[_history_pb2.ExpireVersions, _Mapping]] = ..., estimate_release: _Optional[_Union[_history_pb2.EstimateRelease, _Mapping]] = ..., get_erasure: _Optional[_Union[_history_pb2.GetErasure, _Mapping]] = ..., list_offsets: _Optional[_Union[_offset_pb2.ListOffsets, _Mapping]] = ..., set_policy: _Optional[_Union[_policy_pb2.SetPolicy, _Mapping]] = ..., list_policies: _Optional[_Union[_policy_pb2.ListPolicies, _Mapping]] = ..., get_usage: _Optional[_Union[_policy_pb2.GetUsage, _Mapping]] = ..., begin_transaction: _Optional[_Union[_transaction_pb2.BeginTransaction, _Mapping]] = ..., stage_batch: _Optional[_Union[_transaction_pb2.StageBatch, _Mapping]] = ..., renew_transaction: _Optional[_Union[_transaction_pb2.RenewTransaction, _Mapping]] = ..., rollback_transaction: _Optional[_Union[_transaction_pb2.RollbackTransaction, _Mapping]] = ..., resume_transaction: _Optional[_Union[_transaction_pb2.ResumeTransaction, _Mapping]] = ..., abort_transaction: _Optional[_Union[_transaction_pb2.AbortTransaction, _Mapping]] = ..., get_transaction: _Optional[_Union[_transaction_pb2.GetTransaction, _Mapping]] = ..., list_transactions: _Optional[_Union[_transaction_pb2.ListTransactions, _Mapping]] = ..., list_batches: _Optional[_Union[_transaction_pb2.ListBatches, _Mapping]] = ..., commit_rows: _Optional[_Union[_rows_pb2.CommitRows, _Mapping]] = ..., encode_rows: _Optional[_Union[_rows_pb2.EncodeRows, _Mapping]] = ..., read_rows: _Optional[_Union[_rows_pb2.ReadRows, _Mapping]] = ..., restore_page: _Optional[_Union[_backup_pb2.RestorePage, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("replayed", "leader_address", "undone", "queue_delay_ms", "responder", "leader_node_id", "failure", "receipt", "log_status", "snapshot", "block_page", "block_content", "located_block", "peer", "outcome", "table_page", "history_page", "database_page", "cluster", "tag_page", "release_estimate", "erasure", "offset_page", "policy_page", "transaction", "transaction_page", "batch_page", "encoded_rows", "row_page")
+    __slots__ = ("replayed", "leader_address", "undone", "queue_delay_ms", "responder", "leader_node_id", "epoch_position", "failure", "receipt", "log_status", "snapshot", "block_page", "block_content", "located_block", "peer", "outcome", "table_page", "history_page", "database_page", "cluster", "tag_page", "release_estimate", "erasure", "offset_page", "policy_page", "transaction", "transaction_page", "batch_page", "encoded_rows", "row_page")
     REPLAYED_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     UNDONE_FIELD_NUMBER: _ClassVar[int]
     QUEUE_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     RESPONDER_FIELD_NUMBER: _ClassVar[int]
     LEADER_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_POSITION_FIELD_NUMBER: _ClassVar[int]
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     LOG_STATUS_FIELD_NUMBER: _ClassVar[int]
@@ -179,6 +178,7 @@ class Response(_message.Message):
     queue_delay_ms: int
     responder: _cluster_pb2.NodeIdentity
     leader_node_id: str
+    epoch_position: EpochPosition
     failure: _failure_pb2.Failure
     receipt: _commit_pb2.CommitReceipt
     log_status: _commit_pb2.LogStatus
@@ -202,27 +202,27 @@ class Response(_message.Message):
     batch_page: _transaction_pb2.BatchPage
     encoded_rows: _rows_pb2.EncodedRows
     row_page: _rows_pb2.RowPage
-    def __init__(self, replayed: bool = ..., leader_address: _Optional[str] = ..., undone: bool = ..., queue_delay_ms: _Optional[int] = ..., responder: _Optional[_Union[_cluster_pb2.NodeIdentity, _Mapping]] = ..., leader_node_id: _Optional[str] = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., receipt: _Optional[_Union[_commit_pb2.CommitReceipt, _Mapping]] = ..., log_status: _Optional[_Union[_commit_pb2.LogStatus, _Mapping]] = ..., snapshot: _Optional[_Union[_read_pb2.SnapshotDescriptor, _Mapping]] = ..., block_page: _Optional[_Union[_read_pb2.BlockPage, _Mapping]] = ..., block_content: _Optional[_Union[_read_pb2.BlockContent, _Mapping]] = ..., located_block: _Optional[_Union[_internal_pb2.LocatedBlock, _Mapping]] = ..., peer: _Optional[_Union[_peer_pb2.PeerResponse, _Mapping]] = ..., outcome: _Optional[_Union[OutcomeReport, _Mapping]] = ..., table_page: _Optional[_Union[_read_pb2.TablePage, _Mapping]] = ..., history_page: _Optional[_Union[_read_pb2.HistoryPage, _Mapping]] = ..., database_page: _Optional[_Union[_read_pb2.DatabasePage, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.ClusterDescriptor, _Mapping]] = ..., tag_page: _Optional[_Union[_history_pb2.TagPage, _Mapping]] = ..., release_estimate: _Optional[_Union[_history_pb2.ReleaseEstimatePage, _Mapping]] = ..., erasure: _Optional[_Union[_history_pb2.ErasureStatus, _Mapping]] = ..., offset_page: _Optional[_Union[_offset_pb2.OffsetPage, _Mapping]] = ..., policy_page: _Optional[_Union[_policy_pb2.PolicyPage, _Mapping]] = ..., transaction: _Optional[_Union[_transaction_pb2.TransactionDescriptor, _Mapping]] = ..., transaction_page: _Optional[_Union[_transaction_pb2.TransactionPage, _Mapping]] = ..., batch_page: _Optional[_Union[_transaction_pb2.BatchPage, _Mapping]] = ..., encoded_rows: _Optional[_Union[_rows_pb2.EncodedRows, _Mapping]] = ..., row_page: _Optional[_Union[_rows_pb2.RowPage, _Mapping]] = ...) -> None: ...
+    def __init__(self, replayed: bool = ..., leader_address: _Optional[str] = ..., undone: bool = ..., queue_delay_ms: _Optional[int] = ..., responder: _Optional[_Union[_cluster_pb2.NodeIdentity, _Mapping]] = ..., leader_node_id: _Optional[str] = ..., epoch_position: _Optional[_Union[EpochPosition, _Mapping]] = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., receipt: _Optional[_Union[_commit_pb2.CommitReceipt, _Mapping]] = ..., log_status: _Optional[_Union[_commit_pb2.LogStatus, _Mapping]] = ..., snapshot: _Optional[_Union[_read_pb2.SnapshotDescriptor, _Mapping]] = ..., block_page: _Optional[_Union[_read_pb2.BlockPage, _Mapping]] = ..., block_content: _Optional[_Union[_read_pb2.BlockContent, _Mapping]] = ..., located_block: _Optional[_Union[_internal_pb2.LocatedBlock, _Mapping]] = ..., peer: _Optional[_Union[_peer_pb2.PeerResponse, _Mapping]] = ..., outcome: _Optional[_Union[OutcomeReport, _Mapping]] = ..., table_page: _Optional[_Union[_read_pb2.TablePage, _Mapping]] = ..., history_page: _Optional[_Union[_read_pb2.HistoryPage, _Mapping]] = ..., database_page: _Optional[_Union[_read_pb2.DatabasePage, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.ClusterDescriptor, _Mapping]] = ..., tag_page: _Optional[_Union[_history_pb2.TagPage, _Mapping]] = ..., release_estimate: _Optional[_Union[_history_pb2.ReleaseEstimatePage, _Mapping]] = ..., erasure: _Optional[_Union[_history_pb2.ErasureStatus, _Mapping]] = ..., offset_page: _Optional[_Union[_offset_pb2.OffsetPage, _Mapping]] = ..., policy_page: _Optional[_Union[_policy_pb2.PolicyPage, _Mapping]] = ..., transaction: _Optional[_Union[_transaction_pb2.TransactionDescriptor, _Mapping]] = ..., transaction_page: _Optional[_Union[_transaction_pb2.TransactionPage, _Mapping]] = ..., batch_page: _Optional[_Union[_transaction_pb2.BatchPage, _Mapping]] = ..., encoded_rows: _Optional[_Union[_rows_pb2.EncodedRows, _Mapping]] = ..., row_page: _Optional[_Union[_rows_pb2.RowPage, _Mapping]] = ...) -> None: ...
+
+class EpochPosition(_message.Message):
+    __slots__ = ("epoch", "epoch_suffix", "position", "shard_count")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_SUFFIX_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    epoch_suffix: int
+    position: int
+    shard_count: int
+    def __init__(self, epoch: _Optional[int] = ..., epoch_suffix: _Optional[int] = ..., position: _Optional[int] = ..., shard_count: _Optional[int] = ...) -> None: ...
 
 class RunStart(_message.Message):
-    __slots__ = ("shard_time_us", "known_fence_position", "time_ms", "leader_time_ms", "max_error_ms", "known_creation_times_ms", "epoch_clock", "known_version")
+    __slots__ = ("shard_time_us", "known_fence_position")
     SHARD_TIME_US_FIELD_NUMBER: _ClassVar[int]
     KNOWN_FENCE_POSITION_FIELD_NUMBER: _ClassVar[int]
-    TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    LEADER_TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    MAX_ERROR_MS_FIELD_NUMBER: _ClassVar[int]
-    KNOWN_CREATION_TIMES_MS_FIELD_NUMBER: _ClassVar[int]
-    EPOCH_CLOCK_FIELD_NUMBER: _ClassVar[int]
-    KNOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
     shard_time_us: int
     known_fence_position: int
-    time_ms: int
-    leader_time_ms: int
-    max_error_ms: int
-    known_creation_times_ms: _containers.RepeatedScalarFieldContainer[int]
-    epoch_clock: _commit_pb2.EpochClock
-    known_version: int
-    def __init__(self, shard_time_us: _Optional[int] = ..., known_fence_position: _Optional[int] = ..., time_ms: _Optional[int] = ..., leader_time_ms: _Optional[int] = ..., max_error_ms: _Optional[int] = ..., known_creation_times_ms: _Optional[_Iterable[int]] = ..., epoch_clock: _Optional[_Union[_commit_pb2.EpochClock, _Mapping]] = ..., known_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, shard_time_us: _Optional[int] = ..., known_fence_position: _Optional[int] = ...) -> None: ...
 
 class JobContext(_message.Message):
     __slots__ = ("summary", "retries_conflicts")

@@ -72,6 +72,9 @@ public final class DatabaseImport {
         // IndexView.scanAbove would prefer an old removal to an imported one with a lower version.
         boolean isReleasing = index == 0 && ErasureQueue.awaitsPurge(decision.getView(), name);
         if (page.getIndex() == index && !isReleasing) {
+            if (pending.getImportId() == 0) {
+                pending.setImportId(decision.getLogPosition());
+            }
             DatabaseEntry.Builder database =
                     writeEntries(decision, request, index == 0 ? null : stored, pending, ledger).toBuilder()
                             .setDropped(true)
@@ -137,15 +140,11 @@ public final class DatabaseImport {
         database.setDropped(false)
                 .clearPendingImport()
                 .setImportPosition(decision.getLogPosition())
-                .setCreationTimeUs(decision.getShardTimeMicros())
-                .setCreationDowntimeMs(Removals.measureDowntimeMillis(decision))
-                .setImportTimeMs(decision.getWallTime().millis())
-                .setMaxImportTimeMs(decision.getWallTime().getMaxMillis());
-        if (database.hasUsage()) {
-            // It is a time of the source shard's clock.
-            database.getUsageBuilder().clearQuotaTimeUs();
-        }
+                .setImportVersion(database.getVersion())
+                .setCreationTimeUs(decision.getLeaderUptimeMicros());
+        database.setUsage(Usage.importUsage(database.build(), pending));
         if (pending.hasDroppedEntry()) {
+            KeyEntries.completeImport(decision, name, pending.getImportId());
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
         } else {
             checkClocks(decision.getWallTime());
@@ -182,7 +181,9 @@ public final class DatabaseImport {
                             .setLogPosition(decision.getLogPosition())
                             .build());
         }
-        database.setVersion(lastVersion).setNextBlockId(Math.max(database.getNextBlockId(), dropped.getNextBlockId()));
+        database.setVersion(lastVersion)
+                .setImportVersion(lastVersion + 1)
+                .setNextBlockId(Math.max(database.getNextBlockId(), dropped.getNextBlockId()));
         Restorer.publishRestore(decision, request, database, backupVersion, "Restore from a backup");
     }
 
@@ -226,6 +227,9 @@ public final class DatabaseImport {
             if (!pending.hasDroppedEntry()) {
                 content.getFutureRequestIdsList().forEach(id -> ledger.recordUnknownOutcome(RequestId.parse(id)));
             }
+            if (pending.hasDroppedEntry()) {
+                prefetchKeyEntries(decision.getView(), request.getDatabase(), content);
+            }
             for (BackupPage.Entry entry : content.getEntriesList()) {
                 Family family = DatabaseExport.getFamily(entry);
                 checkPage(
@@ -257,6 +261,8 @@ public final class DatabaseImport {
                         && Blocks.decodeLastRemoval(value)
                                 > requireNonNull(database).getVersion()) {
                     Blocks.undoLastRemoval(decision.getBatch(), key, value);
+                } else if (family == Family.IDEMPOTENCY_KEYS && pending.hasDroppedEntry()) {
+                    KeyEntries.importEntry(decision, request.getDatabase(), pending.getImportId(), key, value);
                 } else {
                     decision.getBatch().put(family, key, value.toByteArray());
                 }
@@ -270,6 +276,15 @@ public final class DatabaseImport {
         checkPage(page, !locations.hasNext(), "has more blocks than block entries");
         checkPage(page, database != null, "has no database entry");
         return requireNonNull(database);
+    }
+
+    private static void prefetchKeyEntries(IndexView view, String name, BackupPage content) {
+        view.prefetchKeys(
+                Family.IDEMPOTENCY_KEYS,
+                content.getEntriesList().stream()
+                        .filter(entry -> DatabaseExport.getFamily(entry) == Family.IDEMPOTENCY_KEYS)
+                        .map(entry -> DatabaseExport.encodeKey(name, entry))
+                        .toList());
     }
 
     private static void importOutcome(
@@ -307,6 +322,9 @@ public final class DatabaseImport {
                     : Versions.MANIFESTS.encodeValue(manifest.toBuilder()
                             .setLogPosition(decision.getLogPosition())
                             .build());
+        }
+        if (family == Family.TAGS) {
+            return Tags.importTag(decision, value);
         }
         if (!GarbageScan.BLOCK_FAMILIES.contains(family)) {
             return value;

@@ -231,6 +231,7 @@ public final class Importer {
             throws IOException {
         TableSchema schema = appender.getSchema();
         try {
+            file.source().resolveTypes(schema);
             List<String> values = new ArrayList<>();
             for (Column target : schema.columns()) {
                 SourceColumn source = file.findColumn(target.name()).orElse(null);
