@@ -1,4 +1,5 @@
 # Three nodes. Fill in IMAGE, BUCKET and REGION, and create the secret `varve`, as docs/operations.md describes.
+# Clients connect to varve://CLUSTER_ID@varve-0.varve.NAMESPACE.svc:7400,... and `varve status` prints the id.
 apiVersion: v1
 kind: ServiceAccount
 metadata:

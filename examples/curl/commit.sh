@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Commits a file exactly once with Bash 5, curl and jq, then reads it back to stdout. Running it again is safe.
 # For a secured cluster, pass an https:// URL and set VARVE_CACERT and VARVE_TOKEN_FILE.
+# A node that listens beyond loopback also needs VARVE_CLUSTER_ID, which `varve status` prints.
 set -euo pipefail
 start_us=${EPOCHREALTIME/[.,]/}
 if [[ $# -ne 5 ]]; then
@@ -21,10 +22,11 @@ if [[ -n ${VARVE_TOKEN_FILE:-} ]]; then
     curl_options+=(--proto '=https' --header "@$work_directory/header")
 fi
 
-# Posts stdin to an operation. The response goes through a file, which curl truncates before each retry.
+# Posts stdin to an operation of the named cluster. The response goes through a file, which curl truncates before each retry.
 post_request() {
     : >"$work_directory/response"
-    if ! curl "${curl_options[@]}" --header 'Content-Type: application/json' --data-binary @- \
+    jq --arg cluster_id "${VARVE_CLUSTER_ID:-}" '.receiver = {$cluster_id}' >"$work_directory/request"
+    if ! curl "${curl_options[@]}" --header 'Content-Type: application/json' --data-binary "@$work_directory/request" \
         --output "$work_directory/response" "$url/v1/$1" "${@:2}"; then
         cat "$work_directory/response" >&2
         # Without reading outcome_class, a failure must count as uncertain.

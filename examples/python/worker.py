@@ -2,7 +2,7 @@
 """Commits each file exactly once over HTTP/JSON, however often it is killed and run again.
 
 It follows the retry rules in docs/protocol.md. For a secured cluster, pass https:// URLs and set
-VARVE_CACERT and VARVE_TOKEN_FILE.
+VARVE_CACERT and VARVE_TOKEN_FILE. Nodes that listen beyond loopback also need --cluster-id.
 """
 
 import argparse
@@ -58,18 +58,20 @@ class AlreadyCommittedError(JobError):
     exit_code = 5
 
 
-def generate_request_id() -> str:
-    """Returns a version 7 UUID."""
+def generate_request_id(cluster_id: str) -> str:
+    """Returns a version 7 UUID that only this cluster runs."""
     random_bits = uuid.uuid4().int & ((1 << 76) - 1)
-    return str(uuid.UUID(int=(time.time_ns() // 1_000_000) << 80 | 7 << 76 | random_bits))
+    return f"{uuid.UUID(int=(time.time_ns() // 1_000_000) << 80 | 7 << 76 | random_bits)}@{cluster_id}"
 
 
 class Client:
-    def __init__(self, urls: list[str], timeout_seconds: float) -> None:
+    def __init__(self, urls: list[str], cluster_id: str, timeout_seconds: float) -> None:
         self._urls = [urlsplit(url) for url in urls]
         self._timeout_seconds = timeout_seconds
-        # The cluster and the store that answered first. No other may execute a later request.
-        self._receiver: Json = {}
+        # Without a cluster_id, the first answer supplies it. No other cluster may execute a later request.
+        self._receiver: Json = {"cluster_id": cluster_id, "is_learned": not cluster_id}
+        # By database, the latest position in a response. A store that was rolled back lacks it.
+        self._witnessed_positions: dict[str, list[Json]] = {}
         self._token_file = os.environ.get("VARVE_TOKEN_FILE")
         self._tls = ssl.create_default_context(cafile=os.environ.get("VARVE_CACERT"))
         # A token must not travel in clear text.
@@ -89,7 +91,7 @@ class Client:
         block = {"uncompressed_data": base64.b64encode(content).decode()}
         request: Json = {
             **job,
-            "request_id": generate_request_id(),
+            "request_id": generate_request_id(self._receiver["cluster_id"]),
             "log_position": position["log_status"]["log_position"],
             "changes": [{"table": table, "added_blocks": [block]}],
         }
@@ -118,13 +120,16 @@ class Client:
 
     def _send_request(self, operation: str, request: Json) -> Json:
         """Sends identical bytes to each node in turn, until a final response or the timeout."""
-        body = json.dumps({**request, "receiver": self._receiver}).encode()
+        positions = self._witnessed_positions.get(request["database"], [])
+        body = json.dumps({**request, "receiver": self._receiver, "witnessed_positions": positions}).encode()
         deadline = time.monotonic() + self._timeout_seconds
         backoff_seconds = 0.01
         while True:
             response = self._send_attempt(operation, body)
-            if "responder" in response and not self._receiver:
-                self._receiver = {**response["responder"], "node_id": ""}
+            if "responder" in response:
+                self._receiver["cluster_id"] = response["responder"]["cluster_id"]
+            if "epoch_position" in response:
+                self._witnessed_positions[request["database"]] = [response["epoch_position"]]
             failure = response.get("failure", {})
             if failure.get("code") not in TRANSIENT_CODES or time.monotonic() >= deadline:
                 return response
@@ -163,10 +168,11 @@ def main() -> int:
     parser.add_argument("table")
     parser.add_argument("files", nargs="+", type=Path, help="the table and each path form an idempotency key")
     parser.add_argument("--urls", default="http://127.0.0.1:8400", help="comma-separated URLs of nodes")
+    parser.add_argument("--cluster-id", default=os.environ.get("VARVE_CLUSTER_ID", ""), help="from `varve status`")
     parser.add_argument("--timeout", type=float, default=30, help="seconds for each request and its re-sends")
     arguments = parser.parse_args()
     try:
-        client = Client(arguments.urls.split(","), arguments.timeout)
+        client = Client(arguments.urls.split(","), arguments.cluster_id, arguments.timeout)
     except (OSError, ValueError) as error:
         parser.error(str(error))
     for path in arguments.files:

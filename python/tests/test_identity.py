@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import pytest
 import scripted_node
+from local_cluster import LocalCluster
 from scripted_node import ScriptedNode
 
 import varve
@@ -20,9 +21,9 @@ def former_leader(node: ScriptedNode, monkeypatch: pytest.MonkeyPatch) -> Iterat
     def parse_own_response(text: str) -> Response:
         response = parse_response(text.removeprefix("OWN_"))
         if text.startswith("OWN_"):
-            response.responder.MergeFrom(NodeIdentity(cluster_id="production", store_id="bucket"))
+            response.responder.MergeFrom(NodeIdentity(cluster_id="production"))
         if text == "OWN_EMPTY":
-            response.cluster.shards.add(leader_address=other.address, leader_node_id="leader")
+            response.cluster.shards.add(leader_address=other.address)
         return response
 
     monkeypatch.setattr(scripted_node, "parse_response", parse_own_response)
@@ -41,8 +42,10 @@ def test_other_cluster_settles_no_call(node: ScriptedNode, former_leader: Script
         while not former_leader.requests["commit"]:
             assert client.get_database("acme").new_commit().commit().replayed
 
-    assert former_leader.requests["commit"][0].receiver == NodeIdentity(cluster_id="production", node_id="leader")
-    assert node.requests["commit"][0].receiver == NodeIdentity(cluster_id="production", store_id="bucket")
+    for receiver in (former_leader, node):
+        commit = receiver.requests["commit"][0]
+        assert commit.receiver == NodeIdentity(cluster_id="production", is_learned=True)
+        assert commit.request_id.endswith("@production")
 
 
 @pytest.mark.usefixtures("former_leader")
@@ -54,3 +57,47 @@ def test_client_with_cluster_id_sends_no_commit_to_other_cluster(node: ScriptedN
         client.get_database("acme").new_commit().commit()
 
     assert not node.requests["commit"]
+
+
+@pytest.mark.parametrize("endpoints", ["varve://a:1", "varve://@a:1", "varve://0123@a:1", "0123456789abcdef@a:1"])
+def test_malformed_connection_string_is_refused(endpoints: str) -> None:
+    with pytest.raises(ValueError, match="expected"):
+        varve.connect(endpoints)
+
+
+def test_connection_string_declares_the_cluster(cluster: LocalCluster, node: ScriptedNode) -> None:
+    status = cluster.run_command("status")
+    with varve.connect(status["connection_string"]) as client:
+        request_id = client.generate_request_id()
+        assert request_id.endswith("@" + status["cluster_id"])
+        assert client.create_database("declared", request_id=request_id).request_id == request_id
+    with pytest.raises(ValueError, match="names cluster"):
+        varve.connect(status["connection_string"], cluster_id="0123456789abcdef")
+
+    with (
+        varve.connect(f"varve://0123456789abcdef@{node.address}", timeout=0.5) as client,
+        pytest.raises(varve.VarveError),
+    ):
+        client.create_database("acme")
+    assert node.requests["get_cluster_status"][0].receiver == NodeIdentity(cluster_id="0123456789abcdef")
+
+
+def test_first_request_id_names_the_cluster(cluster: LocalCluster) -> None:
+    with varve.connect(cluster.endpoints) as client:
+        request_id = client.create_database("first-id").request_id
+        assert request_id.endswith("@" + cluster.run_command("status")["cluster_id"])
+        with pytest.raises(varve.UncertainOutcomeError, match="another cluster"):
+            client.get_database("first-id").resolve(request_id=varve.generate_request_id() + "@0123456789abcdef")
+
+
+@pytest.mark.usefixtures("former_leader")
+def test_endpoints_of_two_clusters_get_no_mutation(cluster: LocalCluster, node: ScriptedNode) -> None:
+    with (
+        varve.connect(f"{cluster.endpoints},{node.address}") as client,
+        pytest.raises(varve.RejectedError, match="different clusters"),
+    ):
+        client.create_database("ambiguous")
+
+    assert not node.requests["create_database"]
+    with varve.connect(cluster.endpoints) as client, pytest.raises(varve.NotFoundError):
+        client.get_database("ambiguous").get_snapshot()

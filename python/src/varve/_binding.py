@@ -1,84 +1,74 @@
-"""R17: binds a client to the cluster and the store of its first answer, for its lifetime."""
+"""R17: ties a client to one cluster for its lifetime: the one that its caller declared, or the first that answers."""
+
+import re
 
 from varve._connection import create_failure_response
 from varve.v1 import failure_pb2 as failures
-from varve.v1.cluster_pb2 import NodeIdentity
 from varve.v1.service_pb2 import Request, Response
+
+_SCHEME = "varve://"
+
+
+def parse_connection_string(text: str, cluster_id: str | None) -> tuple[list[str], str]:
+    """Returns the addresses in `text`, and the cluster id that it or `cluster_id` declares, which may be empty."""
+    endpoints = text.strip()
+    if endpoints.startswith(_SCHEME) and "@" in endpoints:
+        named_id, endpoints = endpoints.removeprefix(_SCHEME).split("@", 1)
+        if cluster_id not in (None, named_id):
+            raise ValueError(f"endpoints names cluster '{named_id}', but cluster_id is '{cluster_id}'")
+        cluster_id = named_id
+    addresses = list(dict.fromkeys(address.strip() for address in endpoints.split(",")))
+    if not all(re.fullmatch(r"([\w.-]+|\[[\da-fA-F:.]+\]):\d{1,5}", address) for address in addresses):
+        raise ValueError(f"endpoints is '{text}'; expected varve://CLUSTER_ID@HOST:PORT,... or HOST:PORT,...")
+    if cluster_id is not None and not re.fullmatch(r"[0-9a-f]{16}", cluster_id):
+        raise ValueError(f"cluster_id is '{cluster_id}'; expected 16 lowercase hexadecimal digits")
+    return addresses, cluster_id or ""
 
 
 class ClusterBinding:
-    def __init__(self, endpoints: list[str], cluster_id: str) -> None:
-        self.is_bound = False
-        self._endpoints = endpoints
-        # Nodes of release 0.3.0 report no store id.
-        self._cluster_id, self._store_id = cluster_id, ""
-        # What the cluster has reported for each address. None denotes a node of release 0.3.0.
-        self._nodes: dict[str, NodeIdentity | None] = {}
-        self._responders: dict[str, NodeIdentity] = {}
+    """Each request names the cluster, and a node of another refuses it."""
 
-    def set_receiver(self, request: Request, address: str, is_last_resort: bool) -> None:
-        request.ClearField("receiver")
-        node = self._nodes.get(address, NodeIdentity())
-        if address not in self._nodes:
-            # An endpoint that no node advertises may be a load balancer for any of them.
-            node = None if None in self._nodes.values() else self._responders.get(address, node)
-        if self._store_id and node is not None:
-            request.receiver.cluster_id = self._cluster_id
-            request.receiver.node_id = node.node_id
-            # Two stores can have one URI, so an endpoint must report a restart at a learned address, if any answers.
-            if address in self._endpoints or not node.node_id or is_last_resort:
-                request.receiver.store_id = node.store_id or self._store_id
-        elif not request.request_id:
-            # A node of release 0.3.0 includes unknown fields in the digest of a mutation.
-            request.receiver.cluster_id = self._cluster_id
+    def __init__(self, declared_id: str) -> None:
+        self.cluster_id = declared_id
+        self.is_declared = bool(declared_id)
+        self.has_answer = False
 
-    def verify_response(self, request: Request, address: str, response: Response) -> Response:
-        """Returns `response`, or a connection failure if it is not from this client's cluster."""
+    def add_cluster_id(self, request_id: str) -> str:
+        """Returns `request_id` with the cluster's id, once that is known. Only this client may have sent it (R8)."""
+        return f"{request_id}@{self.cluster_id}" if self.cluster_id and "@" not in request_id else request_id
+
+    def set_receiver(self, request: Request) -> None:
+        request.receiver.cluster_id = self.cluster_id
+        request.receiver.is_learned = not self.is_declared
+
+    def verify_response(self, address: str, response: Response) -> Response:
+        """Returns the `response` from `address`, or a connection failure if it is not from this client's cluster."""
         if response.failure.code == failures.WRONG_CLUSTER:
-            return self._describe_mismatch(address)
+            return self._describe_mismatch(failures.UNREACHABLE, address)
         if response.HasField("responder") or _reports_cluster_state(response):
-            if not (request.receiver.store_id or request.receiver.node_id):
-                if response.HasField("responder") and address in self._nodes:
-                    self._nodes[address] = self._nodes[address] or NodeIdentity()
-                if not self._try_bind(response):
-                    return self._describe_mismatch(address, was_executed=not request.HasField("receiver"))
-            elif not response.HasField("responder"):
-                message = f"The node at {address} did not confirm that it belongs to the cluster"
-                return create_failure_response(failures.CONNECTION_LOST, message)
-            else:
-                (self._nodes if address in self._nodes else self._responders)[address] = NodeIdentity(
-                    store_id=response.responder.store_id, node_id=response.responder.node_id
-                )
-            self._record_nodes(response)
+            self.cluster_id = self.cluster_id or response.responder.cluster_id
+            if response.responder.cluster_id != self.cluster_id:
+                # A server that ignores the receiver may have executed the request.
+                return self._describe_mismatch(failures.CONNECTION_LOST, address)
+            self.has_answer = True
         return response
 
-    def _try_bind(self, response: Response) -> bool:
-        cluster_id = response.responder.cluster_id or response.cluster.cluster_id or self._cluster_id
-        store_id = response.responder.store_id or self._store_id
-        if self._cluster_id not in ("", cluster_id) or self._store_id not in ("", store_id):
-            return False
-        self._cluster_id, self._store_id, self.is_bound = cluster_id, store_id, True
-        return True
+    def find_mismatch(self, answers: dict[str, Response]) -> Response | None:
+        """Returns a failure if one of the `answers`, by address, is another cluster's. The binding was then chance."""
+        for address, answer in answers.items():
+            if answer.responder.cluster_id not in ("", self.cluster_id):
+                return create_failure_response(
+                    failures.WRONG_CLUSTER,
+                    f"The endpoints belong to different clusters: one answers for {self.cluster_id}, and {address} for "
+                    f"{answer.responder.cluster_id}. Correct them, or name the cluster: varve://CLUSTER_ID@HOST:PORT,...",
+                )
+        return None
 
-    def _record_nodes(self, response: Response) -> None:
-        if response.HasField("cluster"):
-            for node in response.cluster.nodes:
-                identity = NodeIdentity(store_id=node.store_id, node_id=node.id)
-                self._nodes[node.address] = identity if node.store_id else None
-            for shard in response.cluster.shards:
-                self._record_node_id(shard.leader_address, shard.leader_node_id)
-        self._record_node_id(response.leader_address, response.leader_node_id)
-
-    def _record_node_id(self, address: str, node_id: str) -> None:
-        if node_id:
-            node = self._nodes[address] = self._nodes.get(address) or NodeIdentity()
-            node.node_id = node_id
-
-    def _describe_mismatch(self, address: str, was_executed: bool = False) -> Response:
+    def _describe_mismatch(self, code: failures.FailureCode, address: str) -> Response:
         return create_failure_response(
-            failures.CONNECTION_LOST if was_executed else failures.UNREACHABLE,
-            f"Cannot reach cluster {self._cluster_id} at {address}: another cluster or store answers there. "
-            "After a restore or a move of the store, create a new client",
+            code,
+            f"Cannot reach cluster {self.cluster_id} at {address}: another cluster answers there. "
+            "A restore or a fork of the store makes a new cluster id",
         )
 
 

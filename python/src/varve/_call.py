@@ -69,5 +69,9 @@ class CommitFuture(Call[CommitResult]):
                 return await mutation()
 
         super().__init__(loop, mutation if job.timeout is None else run_until_deadline, job.classify_interruption)
-        self.request_id = job.request_id
+        self._job = job
         self.idempotency_key = job.idempotency_key
+
+    @property
+    def request_id(self) -> str:
+        return self._job.request_id

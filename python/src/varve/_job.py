@@ -41,7 +41,7 @@ if hasattr(os, "register_at_fork"):
 
 
 def generate_request_id() -> str:
-    """Returns a version 7 UUID. A caller that saves it can repeat or resolve the call from another process."""
+    """Returns a bare version 7 UUID, to save before a call. `Client.generate_request_id` also names the cluster."""
     bits = (time.time_ns() // 1_000_000) << 80 | _ID_RANDOM.getrandbits(80)
     digits = f"{bits & ~(0xF << 76 | 0x3 << 62) | 0x7 << 76 | 0x2 << 62:032x}"
     return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
@@ -144,7 +144,7 @@ class Job:
         self.router = router
         self.database = database
         self.idempotency_key = idempotency_key
-        self.request_id = request_id or generate_request_id()
+        self._request_id = request_id or generate_request_id()
         self._is_id_saved = request_id is not None
         self._key_state = None if idempotency_key is None else keys.register_call(database, idempotency_key)
         self.is_repeatable = idempotency_key is not None or self._is_id_saved
@@ -156,6 +156,11 @@ class Job:
         self._has_attempt = False
         self._has_uncertain_attempt = False
         self._has_unrecorded_attempt = False
+
+    @property
+    def request_id(self) -> str:
+        """A new id gains its cluster id once the client knows that. Both forms name the same mutation."""
+        return self._request_id if self._is_id_saved else self.router.binding.add_cluster_id(self._request_id)
 
     def get_remaining_seconds(self) -> float | None:
         return None if self.timeout is None else max(0, self._start_time + self.timeout - time.monotonic())
@@ -216,7 +221,9 @@ class Job:
         if self._run_start is not None:
             request.run_start.CopyFrom(self._run_start)
         self._has_attempt = True
-        response, has_uncertain_attempt = await self.router.send_request(request, self.router.compute_deadline())
+        response, has_uncertain_attempt = await self.router.send_request(
+            request, self.router.compute_deadline(), has_new_id=not self._is_id_saved
+        )
         self._keys.record_fence(request, response)
         if response.HasField("failure"):
             self._has_uncertain_attempt |= has_uncertain_attempt
@@ -333,7 +340,8 @@ class Job:
         return self._create_uncertain_error(Failure(code=resolution.failure.code, message=message))
 
     async def _send_request(self, request: Request) -> Response:
-        response, _ = await self.router.send_request(request, self.router.compute_deadline())
+        has_new_id = bool(request.request_id) and not (self._is_id_saved and request.request_id == self._request_id)
+        response, _ = await self.router.send_request(request, self.router.compute_deadline(), has_new_id=has_new_id)
         self._keys.record_fence(request, response)
         return response
 

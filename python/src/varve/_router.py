@@ -10,9 +10,10 @@ import xxhash
 from varve._binding import ClusterBinding
 from varve._budget import RetryBudget
 from varve._connection import Connection, Credentials, create_failure_response
+from varve._witness import WitnessedPositions
 from varve.errors import TRANSIENT_CODES, create_rejection
 from varve.v1 import failure_pb2 as failures
-from varve.v1.cluster_pb2 import GetClusterStatus, ShardFilter
+from varve.v1.cluster_pb2 import GetClusterStatus, NodeIdentity, ShardFilter
 from varve.v1.service_pb2 import Request, Response
 
 _MAX_REQUEST_BYTES = 64 << 20
@@ -32,6 +33,10 @@ def _create_probe() -> Request:
     return Request(get_cluster_status=GetClusterStatus(filter=ShardFilter()))
 
 
+def _is_mutation(request: Request) -> bool:
+    return request.HasField("resolve") or (bool(request.request_id) and not request.HasField("get_outcome"))
+
+
 class Router:
     """Any node accepts any request, so a request goes to its leader only if that connection is ready."""
 
@@ -41,7 +46,10 @@ class Router:
         self._credentials = credentials
         self._connections: dict[str, Connection] = {}
         self._leader_addresses: list[str] = []
-        self._binding = ClusterBinding(endpoints, cluster_id)
+        self.binding = ClusterBinding(cluster_id)
+        self._witness = WitnessedPositions()
+        self._has_verified_endpoints = self.binding.is_declared or len(endpoints) == 1
+        self._endpoint_check: asyncio.Task[Response | None] | None = None
         # The addresses whose last attempt was undelivered or denied. Another cluster may listen there.
         self._failed_addresses: set[str] = set()
         self._fallback_index = -1
@@ -66,17 +74,19 @@ class Router:
         task.add_done_callback(self._background_tasks.discard)
         return task
 
-    async def send_request(self, request: Request, deadline: float) -> Reply:
-        """Returns the first response that is not a transient failure, or the last one before `deadline`."""
+    async def send_request(self, request: Request, deadline: float, *, has_new_id: bool = False) -> Reply:
+        """Returns the first response that is not a transient failure, or the last one before `deadline`.
+
+        With `has_new_id`, this client made the request id, perhaps before it knew its cluster.
+        """
         request.timeout_ms = 0
         if request.request_id and not request.HasField("client_time_ms"):
-            # A restored cluster needs this clock's lead to date the id.
             request.client_time_ms = time.time_ns() // 1_000_000
         size = request.ByteSize()
         if size > _MAX_REQUEST_BYTES:
             message = f"Request size in bytes is {size}; the limit is {_MAX_REQUEST_BYTES}"
             return Reply(create_failure_response(failures.INVALID_ARGUMENT, message), False)
-        if not self._binding.is_bound and not request.HasField("get_cluster_status"):
+        if not self.binding.has_answer and not request.HasField("get_cluster_status"):
             # Otherwise the client could not tell in which cluster an unanswered attempt ran.
             probe = _create_probe()
             status, _ = await self.send_request(probe, deadline)
@@ -84,16 +94,28 @@ class Router:
                 is_uncertain = status.failure.outcome_class == failures.UNCERTAIN
                 code = failures.UNREACHABLE if is_uncertain else status.failure.code
                 return Reply(create_failure_response(code, status.failure.message), False)
+        if not self._has_verified_endpoints and _is_mutation(request):
+            if self._endpoint_check is None or self._endpoint_check.done():
+                self._endpoint_check = asyncio.create_task(self._verify_endpoints())
+            if (mismatch := await asyncio.shield(self._endpoint_check)) is not None:
+                return Reply(mismatch, False)
+        if has_new_id:
+            request.request_id = self.binding.add_cluster_id(request.request_id)
         database_hash = xxhash.xxh3_64_intdigest(request.database.encode())
         attempt_timeout = _FIRST_ATTEMPT_TIMEOUT_SECONDS + size / _MIN_BYTES_PER_SECOND
         backoff = _MIN_BACKOFF_SECONDS
         has_uncertain_attempt = is_resend = False
         failed_address = None
         while True:
+            if request.database and (loss := self._witness.find_loss(database_hash)) is not None:
+                return Reply(loss, True)
             connection = self._select_connection(database_hash, failed_address)
             timeout = min(attempt_timeout, deadline - time.monotonic())
             request.timeout_ms = max(1, int(1000 * timeout))
+            if request.database:
+                self._witness.set_positions(request, database_hash)
             response = await self._send_attempt(connection, request, size, timeout)
+            self._witness.record_response(request, database_hash, response)
             if response.leader_address and self._leader_addresses:
                 self._leader_addresses[database_hash % len(self._leader_addresses)] = response.leader_address
             failure = response.failure if response.HasField("failure") else None
@@ -118,19 +140,29 @@ class Router:
                     return Reply(response, has_uncertain_attempt)
 
     async def close(self) -> None:
-        if self._discovery is not None:
-            self._discovery.cancel()
-        for task in self._background_tasks:
-            task.cancel()
+        for task in (self._discovery, self._endpoint_check, *self._background_tasks):
+            if task is not None:
+                task.cancel()
         await asyncio.gather(*(connection.close() for connection in self._connections.values()))
+
+    async def _verify_endpoints(self) -> Response | None:
+        """Returns a failure if the endpoints answer for different clusters. Those that are down do not count."""
+        probe = _create_probe()
+        probe.receiver.CopyFrom(NodeIdentity())
+        timeout = min(_FIRST_ATTEMPT_TIMEOUT_SECONDS, self.timeout / 2)
+        connections = [self._get_connection(address, reconnect_delay=0) for address in self._endpoints]
+        answers = await asyncio.gather(*(other.send_request(probe, probe.ByteSize(), timeout) for other in connections))
+        mismatch = self.binding.find_mismatch(dict(zip(self._endpoints, answers, strict=True)))
+        self._has_verified_endpoints = mismatch is None
+        return mismatch
 
     async def _send_attempt(
         self, connection: Connection, request: Request, size: int, timeout_seconds: float
     ) -> Response:
         address = connection.address
-        self._binding.set_receiver(request, address, self._failed_addresses.issuperset(self._endpoints))
+        self.binding.set_receiver(request)
         response = await connection.send_request(request, size, timeout_seconds)
-        response = self._binding.verify_response(request, address, response)
+        response = self.binding.verify_response(address, response)
         if response.failure.code == failures.PERMISSION_DENIED and not request.HasField("get_cluster_status"):
             # A node authorizes a request before it checks the receiver, but it answers the probe of any token.
             probe = _create_probe()
@@ -142,7 +174,7 @@ class Router:
             return response
         self._failed_addresses.add(address)
         # A node that refuses the token may be another cluster's, so its denial is final only if no endpoint is left.
-        if self._binding.is_bound and not self._failed_addresses.issuperset(self._endpoints):
+        if self.binding.has_answer and not self._failed_addresses.issuperset(self._endpoints):
             return create_failure_response(failures.UNREACHABLE, response.failure.message)
         return response
 

@@ -108,7 +108,7 @@ class AsyncioRunner(Runner):
         if idempotency_key is None and request_id is None and not advances_offset:
             raise TypeError(
                 "A mutation of varve.aio needs an identity, because a cancellation can hide its result. Pass "
-                "request_id=varve.generate_request_id(); a commit can instead have an idempotency_key or advance an "
+                "request_id=client.generate_request_id(); a commit can instead have an idempotency_key or advance an "
                 "offset"
             )
         return super().create_job(database, idempotency_key, request_id, timeout)

@@ -118,6 +118,10 @@ class Client(_Wrapper[aio.Client]):
     drop_database = _make_blocking(aio.Client.drop_database)
     close = _make_blocking(aio.Client.close)
 
+    def generate_request_id(self) -> str:
+        """See `varve.aio.Client.generate_request_id`."""
+        return self._delegate.generate_request_id()
+
     def get_database(self, name: str) -> Database:
         """Returns a handle, and sends no request."""
         return Database(self._delegate.get_database(name))
@@ -136,13 +140,14 @@ def connect(
     """Returns a client, which connects at its first call.
 
     Args:
-        endpoints: any nodes, as "host1:7400,host2:7400". The default is VARVE_ENDPOINTS, or else 127.0.0.1:7400.
+        endpoints: "varve://CLUSTER_ID@HOST:PORT,...", as `varve status` prints it. Nodes on loopback also accept plain
+            "HOST:PORT,...". The default is VARVE_ENDPOINTS, or else 127.0.0.1:7400.
         timeout: for how many seconds each request is re-sent.
         tls: uses TLS with the default trust store. A token implies that, except for a loopback address.
         ca_file: uses TLS, and trusts only these PEM certificates. The default is VARVE_CACERT.
         token: the bearer token.
         token_file: a file with the token. Without either, VARVE_TOKEN_FILE or else VARVE_TOKEN applies.
-        cluster_id: refuses any other cluster. The default is VARVE_CLUSTER_ID, or else the first cluster that answers.
+        cluster_id: names the cluster apart from `endpoints`. The default is VARVE_CLUSTER_ID.
     """
     session = create_session(endpoints, timeout, tls, ca_file, token, token_file, cluster_id)
     return Client(aio.Client(BlockingRunner(session)))

@@ -2,13 +2,14 @@
 
 import math
 import os
-import re
 from collections.abc import Generator
 from typing import Self
 
 from varve._append import MetadataCache
+from varve._binding import parse_connection_string
 from varve._connection import Credentials, FilePath
 from varve._drop import drop_by_name
+from varve._job import generate_request_id
 from varve._router import Router
 from varve._runner import AsyncioRunner, Runner
 from varve._session import Session
@@ -33,6 +34,13 @@ class Client:
 
     async def __aexit__(self, *exception: object) -> None:
         await self.close()
+
+    def generate_request_id(self) -> str:
+        """Returns a new id, to save before a call. It names the cluster, so no other can run it again or deny it.
+
+        It is a bare UUID only if the endpoints had no cluster id and no node has answered yet.
+        """
+        return self._runner.session.router.binding.add_cluster_id(generate_request_id())
 
     def get_database(self, name: str) -> Database:
         """Returns a handle, and sends no request."""
@@ -100,20 +108,16 @@ def create_session(
 ) -> Session:
     if endpoints is None:
         endpoints = os.getenv("VARVE_ENDPOINTS") or "127.0.0.1:7400"
-    addresses = [address.strip() for address in endpoints.split(",")]
-    if not all(re.fullmatch(r"([\w.-]+|\[[\da-fA-F:.]+\]):\d{1,5}", address) for address in addresses):
-        raise ValueError(f"endpoints is '{endpoints}'; expected HOST:PORT, or several with commas between them")
+    if cluster_id is None:
+        cluster_id = os.getenv("VARVE_CLUSTER_ID") or None
+    addresses, cluster_id = parse_connection_string(endpoints, cluster_id)
     if not 0 < timeout < math.inf:
         raise ValueError(f"timeout is {timeout}; expected a positive number of seconds")
     if token is not None and token_file is not None:
         raise ValueError("Both token and token_file are set")
     if token is None and token_file is None:
         token, token_file = os.getenv("VARVE_TOKEN") or None, os.getenv("VARVE_TOKEN_FILE") or None
-    if cluster_id is None:
-        cluster_id = os.getenv("VARVE_CLUSTER_ID") or None
-    if cluster_id is not None and not re.fullmatch(r"[0-9a-f]{16}", cluster_id):
-        raise ValueError(f"cluster_id is '{cluster_id}'; expected 16 lowercase hexadecimal digits")
     credentials = Credentials(tls, ca_file or os.getenv("VARVE_CACERT"), token, token_file)
     credentials.read_certificates()
     credentials.read_headers()
-    return Session(Router(addresses, credentials, timeout, cluster_id or ""))
+    return Session(Router(addresses, credentials, timeout, cluster_id))

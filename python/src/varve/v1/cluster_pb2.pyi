@@ -43,49 +43,41 @@ class ClusterDescriptor(_message.Message):
     def __init__(self, cluster_id: _Optional[str] = ..., nodes: _Optional[_Iterable[_Union[NodeDescriptor, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardDescriptor, _Mapping]]] = ..., responder_id: _Optional[str] = ..., filtered: bool = ..., store_uri: _Optional[str] = ..., activity: _Optional[_Union[_activity_pb2.NodeActivity, _Mapping]] = ..., record_sequence: _Optional[int] = ...) -> None: ...
 
 class NodeDescriptor(_message.Message):
-    __slots__ = ("id", "address", "http_address", "pid", "store_id", "protocol_version")
+    __slots__ = ("id", "address", "http_address", "pid", "protocol_version")
     ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     PID_FIELD_NUMBER: _ClassVar[int]
-    STORE_ID_FIELD_NUMBER: _ClassVar[int]
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     id: str
     address: str
     http_address: str
     pid: int
-    store_id: str
     protocol_version: int
-    def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ..., store_id: _Optional[str] = ..., protocol_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., address: _Optional[str] = ..., http_address: _Optional[str] = ..., pid: _Optional[int] = ..., protocol_version: _Optional[int] = ...) -> None: ...
 
 class NodeIdentity(_message.Message):
-    __slots__ = ("cluster_id", "store_id", "node_id", "is_learned")
+    __slots__ = ("cluster_id", "node_id", "is_learned")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
-    STORE_ID_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     IS_LEARNED_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
-    store_id: str
     node_id: str
     is_learned: bool
-    def __init__(self, cluster_id: _Optional[str] = ..., store_id: _Optional[str] = ..., node_id: _Optional[str] = ..., is_learned: bool = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[str] = ..., node_id: _Optional[str] = ..., is_learned: bool = ...) -> None: ...
 
 class ShardDescriptor(_message.Message):
-    __slots__ = ("shard", "leader_id", "leader_address", "epoch", "standby_address", "preferred_leader_id", "leader_node_id", "standby_node_id")
+    __slots__ = ("shard", "leader_id", "leader_address", "epoch", "standby_address", "preferred_leader_id")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     LEADER_ID_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     STANDBY_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     PREFERRED_LEADER_ID_FIELD_NUMBER: _ClassVar[int]
-    LEADER_NODE_ID_FIELD_NUMBER: _ClassVar[int]
-    STANDBY_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     shard: int
     leader_id: str
     leader_address: str
     epoch: int
     standby_address: str
     preferred_leader_id: str
-    leader_node_id: str
-    standby_node_id: str
-    def __init__(self, shard: _Optional[int] = ..., leader_id: _Optional[str] = ..., leader_address: _Optional[str] = ..., epoch: _Optional[int] = ..., standby_address: _Optional[str] = ..., preferred_leader_id: _Optional[str] = ..., leader_node_id: _Optional[str] = ..., standby_node_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., leader_id: _Optional[str] = ..., leader_address: _Optional[str] = ..., epoch: _Optional[int] = ..., standby_address: _Optional[str] = ..., preferred_leader_id: _Optional[str] = ...) -> None: ...

@@ -60,9 +60,15 @@ public final class Job {
             RequestValidator.validateName("Idempotency key", idempotencyKey);
         }
         // A new id is issued at its first use, so that a long run does not outlast the ledger retention.
+        Supplier<RequestId> newId = Suppliers.memoize(dispatcher.operations()::generateRequestId);
         state = new JobState(
                 Objects.toString(idempotencyKey, ""),
-                savedId == null ? Suppliers.memoize(dispatcher.operations()::generateRequestId) : savedId::toString,
+                savedId == null
+                        ? () -> dispatcher
+                                .operations()
+                                .addClusterId(newId.get())
+                                .toString()
+                        : savedId::toString,
                 savedId != null,
                 origin);
         database = new Database(dispatcher, databaseName, this);

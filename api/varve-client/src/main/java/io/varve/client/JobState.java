@@ -61,7 +61,7 @@ final class JobState {
     /** Returns whether the job has {@code key} and {@code id}. Null matches any. */
     boolean matchesIdentity(@Nullable String key, @Nullable RequestId id) {
         return (key == null || key.equals(idempotencyKey))
-                && (id == null || id.toString().equals(requestId.get()));
+                && (id == null || RequestId.isSameId(id.toString(), requestId.get()));
     }
 
     /** Returns a begin request with the identity that other runs of the job share. */
@@ -141,8 +141,12 @@ final class JobState {
         checkRequestId(request);
         boolean hasCallerId = !request.getRequestId().isEmpty() || outcome.mayHaveSentId();
         request.setRequestId(selectRequestId(request)).setIdempotencyKey(selectIdempotencyKey(request));
+        // A new id gains its cluster id with the client's first reply.
+        String uuid = request.getRequestId().isEmpty()
+                ? ""
+                : RequestId.parse(request.getRequestId()).uuid().toString();
         RunOutcome.Attempt attempt =
-                outcome.beginAttempt(request.getRequestId(), request.getCommit().hasTransaction());
+                outcome.beginAttempt(uuid, request.getCommit().hasTransaction());
         boolean hasLogPosition = addContext(request);
         RunOrigin keyOrigin =
                 !idempotencyKey.isEmpty() && request.getIdempotencyKey().equals(idempotencyKey) ? origin : callOrigin;
@@ -163,7 +167,7 @@ final class JobState {
         checkArgument(
                 !isIdSaved
                         || request.getRequestId().isEmpty()
-                        || request.getRequestId().equals(requestId.get())
+                        || RequestId.isSameId(request.getRequestId(), requestId.get())
                         || outcome.hasRefusal(),
                 "The commit has request id %s; expected none, or the one with which its job or transaction began",
                 request.getRequestId());

@@ -11,6 +11,7 @@ import io.varve.client.internal.staging.BatchBuilder;
 import io.varve.client.internal.staging.LeaseRenewer;
 import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
@@ -343,7 +344,9 @@ public final class Transaction implements AutoCloseable {
         String requestId = job.selectRequestId(request);
         String key = job.selectIdempotencyKey(request);
         identity = RequestIdentity.fromFields(
-                !hasCommitAttempt || requestId.equals(String.valueOf(identity.requestId())) ? requestId : "",
+                !hasCommitAttempt || RequestId.isSameId(requestId, Objects.toString(identity.requestId(), ""))
+                        ? requestId
+                        : "",
                 key.isEmpty() ? Objects.toString(identity.idempotencyKey(), "") : key,
                 getId());
         hasCommitAttempt = true;

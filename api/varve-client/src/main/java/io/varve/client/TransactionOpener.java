@@ -2,7 +2,9 @@ package io.varve.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.client.internal.call.OperationFactory;
 import io.varve.client.internal.outcome.OutcomeClassifier;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.Batch;
 import io.varve.protocol.v1.ListBatches;
 import io.varve.protocol.v1.Request;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one call that begins or resumes a transaction. */
@@ -33,28 +36,31 @@ final class TransactionOpener {
     }
 
     Call<Transaction> startBegin() {
-        String id = database.getDispatcher().operations().generateRequestId();
+        OperationFactory operations = database.getDispatcher().operations();
+        RequestId id = operations.generateRequestId();
         Request.Builder request = Request.newBuilder()
-                .setRequestId(id)
+                .setRequestId(id.toString())
                 .setBeginTransaction(job.newBeginRequest().setLeaseMs((int) lease.toMillis()));
-        return startCall(id, operation -> acquireOwnership(operation, request));
+        return startCall(
+                () -> operations.addClusterId(id).toString(), operation -> acquireOwnership(operation, request));
     }
 
     Call<Transaction> startResume(String id, String replacedOwner) {
         Request.Builder request = Request.newBuilder();
         request.getResumeTransactionBuilder().getTransactionBuilder().setId(id).setOwner(replacedOwner);
         return startCall(
-                id,
+                () -> id,
                 operation -> acquireOwnership(operation, request)
                         .thenCompose(response -> response.hasFailure()
                                 ? CompletableFuture.completedFuture(response)
                                 : recoverJournal(operation, new Savepoint())));
     }
 
-    private Call<Transaction> startCall(String id, Function<CompositeOperation, CompletableFuture<Response>> steps) {
+    private Call<Transaction> startCall(
+            Supplier<String> id, Function<CompositeOperation, CompletableFuture<Response>> steps) {
         return CompositeOperation.startCall(
                 database,
-                () -> job.getIdentity(id),
+                () -> job.getIdentity(id.get()),
                 operation -> job.beginRun(operation)
                         .thenCompose(lookup -> lookup.hasFailure()
                                 ? CompletableFuture.completedFuture(lookup)

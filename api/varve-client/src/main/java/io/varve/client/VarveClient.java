@@ -3,13 +3,12 @@ package io.varve.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.base.Splitter;
-import com.google.common.net.HostAndPort;
 import io.varve.client.internal.call.CallCounters;
 import io.varve.client.internal.call.OperationFactory;
 import io.varve.client.internal.routing.InProcessTransport;
 import io.varve.client.internal.routing.Router;
 import io.varve.client.internal.staging.StagingBudget;
+import io.varve.protocol.ConnectionString;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestId;
@@ -69,6 +68,14 @@ public final class VarveClient implements AutoCloseable {
 
     public static Builder builder() {
         return new Builder();
+    }
+
+    /**
+     * Returns a new id, to save before a mutation. It names the cluster, so that no restored or other cluster can run it again or
+     * deny it. It is a bare UUID only if the endpoints had no cluster id and no node has answered yet.
+     */
+    public RequestId generateRequestId() {
+        return dispatcher.operations().generateRequestId();
     }
 
     /** Returns a handle without checking that the database exists. */
@@ -295,7 +302,7 @@ public final class VarveClient implements AutoCloseable {
     public static final class Builder {
         private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
-        private List<String> endpoints = List.of();
+        private ConnectionString connectionString = new ConnectionString("", List.of());
         private String clusterId = "";
         private Duration timeout = Duration.ofSeconds(60);
         private Duration connectTimeout = Duration.ofSeconds(10);
@@ -309,26 +316,18 @@ public final class VarveClient implements AutoCloseable {
         private Builder() {}
 
         /**
-         * Sets the nodes to contact, as comma-separated {@code HOST:PORT} pairs. The client discovers the others. Put
-         * the nearest first: it serves large commits. Block reads are spread over those that lead a shard.
+         * Sets the cluster and the nodes to contact: {@code varve://CLUSTER_ID@HOST:PORT,...}, as {@code varve status} prints it.
+         * Nodes that listen only on loopback also accept plain {@code HOST:PORT,...}. The client discovers the other nodes. Put the
+         * nearest first: it serves large commits. Block reads are spread over those that lead a shard.
          */
         public Builder endpoints(String endpoints) {
-            this.endpoints = Splitter.on(',')
-                    .trimResults()
-                    .splitToStream(endpoints)
-                    .map(Builder::checkEndpoint)
-                    .distinct()
-                    .toList();
+            connectionString = ConnectionString.parse(endpoints);
             return this;
         }
 
-        /** Makes the client refuse nodes and a read fallback of any other cluster. By default, the first answer selects the cluster. */
+        /** Sets the cluster id apart from the {@link #endpoints}. The client refuses nodes and a read fallback of any other cluster. */
         public Builder clusterId(String clusterId) {
-            checkArgument(
-                    clusterId.matches("[0-9a-f]{16}"),
-                    "Cluster id '%s' is not 16 lowercase hexadecimal digits",
-                    clusterId);
-            this.clusterId = clusterId;
+            this.clusterId = ConnectionString.checkClusterId(clusterId);
             return this;
         }
 
@@ -340,7 +339,7 @@ public final class VarveClient implements AutoCloseable {
 
         /** Sends all requests to {@code handler} in this process, in place of endpoints and a transport. */
         public Builder handler(RequestHandler handler) {
-            endpoints = List.of("in-process handler");
+            connectionString = new ConnectionString("", List.of("in-process handler"));
             return transport(new InProcessTransport(handler));
         }
 
@@ -388,7 +387,8 @@ public final class VarveClient implements AutoCloseable {
         }
 
         public VarveClient build() {
-            checkState(!endpoints.isEmpty(), "Neither endpoints nor handler is set");
+            checkState(!connectionString.endpoints().isEmpty(), "Neither endpoints nor handler is set");
+            ConnectionString cluster = connectionString.withClusterId(clusterId);
             List<Runnable> closeActions = new ArrayList<>();
             Transport clientTransport = transport;
             if (clientTransport == null) {
@@ -403,7 +403,7 @@ public final class VarveClient implements AutoCloseable {
                 clientEnvironment = systemEnvironment;
             }
             OperationFactory.Options options = new OperationFactory.Options(
-                    endpoints, timeout, connectTimeout, maxPendingBytes, readFallback, clusterId);
+                    cluster.endpoints(), timeout, connectTimeout, maxPendingBytes, readFallback, cluster.clusterId());
             return new VarveClient(
                     new Dispatcher(
                             new OperationFactory(options, clientEnvironment, clientTransport),
@@ -429,13 +429,6 @@ public final class VarveClient implements AutoCloseable {
                     ForkJoinPool.defaultForkJoinWorkerThreadFactory,
                     null,
                     true);
-        }
-
-        private static String checkEndpoint(String endpoint) {
-            HostAndPort address = HostAndPort.fromString(endpoint);
-            checkArgument(
-                    address.hasPort() && !address.getHost().isEmpty(), "Endpoint '%s' is not HOST:PORT", endpoint);
-            return endpoint;
         }
 
         private static Duration checkTimeout(String name, Duration value) {

@@ -36,6 +36,6 @@ class UnsentTimeoutTest {
         cluster.respond(Request.OperationCase.GET_LOG_POSITION, ScriptedCluster.newFailure(FailureCode.WRONG_CLUSTER));
 
         assertThat(cluster.awaitFailure(commit.idempotencyKey("job").commitAsync()))
-                .hasMessageContaining("another cluster or store answers");
+                .hasMessageContaining("another cluster answers");
     }
 }

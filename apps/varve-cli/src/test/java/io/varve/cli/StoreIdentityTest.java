@@ -59,7 +59,7 @@ class StoreIdentityTest {
                 ObjectStore store = new FilesystemObjectStore(directory.resolve("original"));
                 NodeServer node = startNode(store, OPTIONS);
                 VarveClient client = VarveClient.builder()
-                        .endpoints(node.getAddress())
+                        .endpoints("varve://" + readClusterId(node) + "@" + node.getAddress())
                         .readFallback(request ->
                                 reader.handle(request).whenComplete((response, error) -> check.complete(null)))
                         .build()) {
@@ -118,6 +118,12 @@ class StoreIdentityTest {
                         .as(copiedNode.getAddress())
                         .failsWithin(Duration.ofSeconds(3));
             }
+        }
+    }
+
+    private static String readClusterId(NodeServer node) {
+        try (VarveClient client = VarveClient.connect(node.getAddress())) {
+            return client.getClusterStatus().clusterId();
         }
     }
 

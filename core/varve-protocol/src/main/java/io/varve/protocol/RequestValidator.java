@@ -31,6 +31,11 @@ public final class RequestValidator {
 
     /** Throws {@link IllegalArgumentException} with the offending value and its limit if {@code request} is invalid. */
     public static void validateRequest(Request request) {
+        checkArgument(
+                request.getWitnessedPositionsCount() <= EpochPositions.MAX_WITNESSED_COUNT,
+                "witnessed_positions has %s entries; the limit is %s",
+                request.getWitnessedPositionsCount(),
+                EpochPositions.MAX_WITNESSED_COUNT);
         validateArguments(request);
         Requests.findMissingObservation(request).ifPresent(field -> {
             throw new IllegalArgumentException(

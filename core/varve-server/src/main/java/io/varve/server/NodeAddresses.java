@@ -49,6 +49,11 @@ public record NodeAddresses(
         return address;
     }
 
+    /** Returns whether only this host can reach either listener. */
+    boolean isLoopback() {
+        return rpc.getAddress().isLoopbackAddress() && http.getAddress().isLoopbackAddress();
+    }
+
     String formatRpcAddress(int boundPort) {
         return (advertised == null ? HostAndPort.fromParts(rpc.getHostString(), boundPort) : advertised).toString();
     }

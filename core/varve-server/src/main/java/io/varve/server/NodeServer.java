@@ -57,6 +57,7 @@ public final class NodeServer implements AutoCloseable {
     private volatile @Nullable AutoCompactor compactor;
     private volatile String address = "";
     private volatile String httpAddress = "";
+    private volatile boolean requiresClusterId;
 
     private NodeServer(String threadPrefix, Credentials peerCredentials, NodeOptions options) {
         environment = Startup.newEnvironment(threadPrefix + "-node");
@@ -126,6 +127,7 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private synchronized void bindAddresses(NodeAddresses addresses, SecurityConfig securityConfig) {
+        requiresClusterId = !addresses.isLoopback();
         UnreadResponses unreadResponses = new UnreadResponses(flowControl.memoryPool());
         monitor.observeMemory(flowControl.memoryPool(), unreadResponses);
         security = ServerSecurity.open(securityConfig);
@@ -204,6 +206,9 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private CompletableFuture<Response> handleRequest(Request request) {
+        if (requiresClusterId && IdentityCheck.lacksDeclaredCluster(request)) {
+            return CompletableFuture.completedFuture(IdentityCheck.CLUSTER_ID_REQUIRED);
+        }
         Node currentNode = node;
         if (currentNode != null) {
             return request.hasInternal() && request.getGetClusterStatus().hasActivity()

@@ -9,6 +9,7 @@ import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
 import io.varve.engine.shard.ShardListener;
 import io.varve.engine.store.StoreClient;
+import io.varve.protocol.EpochPositions;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.RequestValidator;
@@ -118,7 +119,9 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                     FailureCode.WRONG_CLUSTER,
                     "The store reader has cluster id " + getClusterId() + "; expected " + expectedId);
         }
-        CompletableFuture<Response> result = dispatchRequest(request);
+        CompletableFuture<Response> result = dispatchRequest(request.toBuilder()
+                .setReceiver(request.getReceiver().toBuilder().setClusterId(getClusterId()))
+                .build());
         return request.hasReceiver()
                 ? result.thenApply(response -> response.toBuilder()
                         .setResponder(NodeIdentity.newBuilder().setClusterId(getClusterId()))
@@ -166,7 +169,9 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
 
     private CompletableFuture<Response> startRead(int shard, Request request) {
         Supplier<CompletableFuture<Response>> read = () -> shards.get(shard).readFromStore(request);
-        return blockReader.resolveRead(shard, request, read.get(), read);
+        return blockReader
+                .resolveRead(shard, request, read.get(), read)
+                .thenApply(response -> EpochPositions.addShardCount(response, shards.size()));
     }
 
     private static CompletableFuture<Response> refuseRequest(FailureCode code, String message) {

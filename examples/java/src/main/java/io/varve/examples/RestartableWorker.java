@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 /**
  * Commits numbered jobs. It keeps no state: kill it at any point and run it again, and each job is committed once.
  *
- * <p>Arguments: ENDPOINTS DATABASE JOB_COUNT
+ * <p>Arguments: ENDPOINTS DATABASE JOB_COUNT, where ENDPOINTS is the connection string that {@code varve status} prints.
  */
 public final class RestartableWorker {
     private RestartableWorker() {}

@@ -27,6 +27,11 @@ public final class StatusCommand extends Subcommand {
             ClusterStatus status = client.getClusterStatus();
             Fields result = new Fields()
                     .add("cluster_id", status.clusterId())
+                    .add(
+                            "connection_string",
+                            cluster.getConnectionString()
+                                    .withClusterId(status.clusterId())
+                                    .toString())
                     .add("shard_count", status.shards().size())
                     .add(
                             "leaderless_shard_count",

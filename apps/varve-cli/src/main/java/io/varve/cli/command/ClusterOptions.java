@@ -1,10 +1,10 @@
 package io.varve.cli.command;
 
 import com.google.common.base.Preconditions;
-import com.google.common.base.Splitter;
 import io.varve.client.VarveClient;
 import io.varve.client.internal.call.OperationFactory;
 import io.varve.node.options.CredentialOptions;
+import io.varve.protocol.ConnectionString;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
@@ -25,9 +25,10 @@ public final class ClusterOptions {
 
     @Option(
             names = "--endpoints",
-            paramLabel = "HOST:PORT,...",
+            paramLabel = "ENDPOINTS",
             defaultValue = "${env:VARVE_ENDPOINTS:-" + DEFAULT_ENDPOINTS + "}",
-            description = "Nodes of the cluster. Default: VARVE_ENDPOINTS, or the cluster that 'varve up' starts.")
+            description =
+                    "varve://CLUSTER_ID@HOST:PORT,... or, on loopback, HOST:PORT,... Default: VARVE_ENDPOINTS, or the cluster that 'varve up' starts.")
     private String endpoints = DEFAULT_ENDPOINTS;
 
     @Option(
@@ -59,6 +60,11 @@ public final class ClusterOptions {
         return endpoints;
     }
 
+    /** Returns the endpoints, with the cluster id that either option declares. */
+    public ConnectionString getConnectionString() {
+        return ConnectionString.parse(endpoints).withClusterId(clusterId);
+    }
+
     public Duration getTimeout() {
         return timeout;
     }
@@ -73,12 +79,12 @@ public final class ClusterOptions {
                 Transport transport = GrpcTransport.forClient(credentials.getCredentials())) {
             OperationFactory operations = new OperationFactory(
                     new OperationFactory.Options(
-                            Splitter.on(',').trimResults().omitEmptyStrings().splitToList(endpoints),
+                            getConnectionString().endpoints(),
                             timeout,
                             timeout,
                             Long.MAX_VALUE,
                             null,
-                            clusterId),
+                            getConnectionString().clusterId()),
                     environment,
                     transport);
             try {
@@ -108,7 +114,9 @@ public final class ClusterOptions {
     }
 
     public VarveClient openClient() {
-        VarveClient.Builder builder = newClientBuilder().endpoints(endpoints).credentials(credentials.getCredentials());
-        return (clusterId.isEmpty() ? builder : builder.clusterId(clusterId)).build();
+        return newClientBuilder()
+                .endpoints(getConnectionString().toString())
+                .credentials(credentials.getCredentials())
+                .build();
     }
 }

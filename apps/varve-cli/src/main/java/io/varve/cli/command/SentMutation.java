@@ -36,6 +36,6 @@ public record SentMutation(ClusterOptions cluster, Job job) {
     }
 
     private static String quoteWord(String word) {
-        return word.matches("[A-Za-z0-9_.,:/-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+        return word.matches("[A-Za-z0-9_.,:/@-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }
 }

@@ -1,5 +1,6 @@
 package io.varve.cli.outcome;
 
+import io.varve.cli.command.ClusterOptions;
 import io.varve.cli.command.Subcommand;
 import io.varve.cli.output.Fields;
 import io.varve.cli.output.OutputFormat;
@@ -7,12 +8,20 @@ import io.varve.protocol.RequestId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
-@Command(name = "request-id", description = "Prints a new request id, to save before a commit.")
+@Command(
+        name = "request-id",
+        description =
+                "Prints a new request id, to save before a commit. It names the cluster if the options do, and contacts no node.")
 public final class RequestIdCommand extends Subcommand {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
     @Override
     protected void runCommand() throws IOException {
-        RequestId requestId = RequestId.generate();
+        RequestId requestId =
+                RequestId.generate().withClusterId(cluster.getConnectionString().clusterId());
         if (getInvocation().getFormat() == OutputFormat.JSON) {
             printResult(new Fields().add("request_id", requestId));
         } else {

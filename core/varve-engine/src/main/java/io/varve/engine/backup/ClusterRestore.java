@@ -13,28 +13,25 @@ import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexOptions;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.EpochHistory;
 import io.varve.engine.log.EpochId;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
-import io.varve.engine.state.RestoreTimes;
-import io.varve.engine.state.WallTime;
+import io.varve.engine.state.RestoredDatabases;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
-import io.varve.engine.store.StoreClock;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Environment;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.StoredObject;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /** Turns an empty store into a new cluster with the state of a backup. No node starts before its last write, the identity. */
@@ -91,8 +88,7 @@ public final class ClusterRestore {
     private static CompletableFuture<Void> continueRestore(
             Transfer transfer, BackupFooter backup, boolean hasMarker, boolean hasIdentity) {
         CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-        return RestoreClock.checkHostClock(transfer.source())
-                .thenCompose(ignored -> hasMarker ? done : transfer.requireEmptyDestination())
+        return (hasMarker ? done : transfer.requireEmptyDestination())
                 .thenCompose(ignored -> {
                     transfer.progress().recordEffect();
                     return hasIdentity ? done : writeCluster(transfer, backup);
@@ -100,7 +96,6 @@ public final class ClusterRestore {
                 .thenCompose(ignored -> transfer.deleteObjects(List.of(MARKER_KEY)));
     }
 
-    /** The roots follow all copies, so that their restore time is close to the end of the restore. */
     private static CompletableFuture<Void> writeCluster(Transfer transfer, BackupFooter backup) {
         return transfer.writeObject(MARKER_KEY, ObjectContent.fromMessage(backup))
                 .thenCompose(ignored -> claimStore(transfer))
@@ -182,7 +177,7 @@ public final class ClusterRestore {
         IndexWriter writer = new IndexWriter(index, ShardLayout.getIndexDirectory(epoch), IndexOptions.DEFAULT);
         return index.read(view -> {
                     WriteBatch batch = new WriteBatch();
-                    RestoreTimes.recordRestore(view, batch, RestoreTimes.ALL_DATABASES, readRestoreTimeMillis(store));
+                    RestoredDatabases.recordRestore(view, batch, RestoredDatabases.ALL_DATABASES, 0);
                     return batch;
                 })
                 .thenCompose(batch -> {
@@ -203,22 +198,6 @@ public final class ClusterRestore {
                         index.getManifest()));
     }
 
-    /** A time that is too early would deny lost commits (R8), and until one that is too late, every request would be uncertain. */
-    private static long readRestoreTimeMillis(StoreClient store) {
-        Environment environment = store.getEnvironment();
-        long hostMillis = environment.currentTimeMillis();
-        StoreClock.Offset offset = store.getStoreClock().getOffset();
-        long storeMillis = offset == null
-                ? hostMillis
-                : TimeUnit.NANOSECONDS.toMillis(environment.nanoTime()) + offset.minMillis();
-        checkState(
-                Math.abs(hostMillis - storeMillis) <= WallTime.MAX_SKEW.toMillis(),
-                "This host's clock reads %s, but the store's reads %s; correct it and run the restore again",
-                Instant.ofEpochMilli(hostMillis),
-                Instant.ofEpochMilli(storeMillis));
-        return Math.max(hostMillis, storeMillis);
-    }
-
     private static CompletableFuture<Void> writeRoot(
             ShardLog log, EpochId epoch, long position, IndexManifest manifest) {
         LogExtent extent = LogExtent.newBuilder()
@@ -234,7 +213,16 @@ public final class ClusterRestore {
                             "Shard %s of the destination already has a leader",
                             log.shard());
                     return log.swapRoot(
-                            new Root(epoch, "", "", null, List.of(extent), manifest, root.revision() + 1, root.token()),
+                            new Root(
+                                    epoch,
+                                    "",
+                                    "",
+                                    null,
+                                    List.of(extent),
+                                    manifest,
+                                    EpochHistory.EMPTY,
+                                    root.revision() + 1,
+                                    root.token()),
                             Priority.BACKGROUND);
                 })
                 .thenAccept(root -> checkState(

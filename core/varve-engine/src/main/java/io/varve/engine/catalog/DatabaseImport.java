@@ -12,8 +12,7 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
-import io.varve.engine.state.RestoreTimes;
-import io.varve.engine.state.WallTime;
+import io.varve.engine.state.RestoredDatabases;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.BlockLocation;
@@ -22,7 +21,6 @@ import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.RestorePage;
-import java.time.Instant;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +98,11 @@ public final class DatabaseImport {
                     .clearTagCount()
                     .build();
         }
-        recordRestoreTime(decision, name, stored.getPendingImport());
+        RestoredDatabases.recordRestore(
+                decision.getView(),
+                decision.getBatch(),
+                name,
+                stored.getPendingImport().getUnlistedIssueTimeMs());
         return stored.toBuilder().clearPendingImport().clearTagCount().build();
     }
 
@@ -147,8 +149,11 @@ public final class DatabaseImport {
             KeyEntries.completeImport(decision, name, pending.getImportId());
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
         } else {
-            checkClocks(decision.getWallTime());
-            recordRestoreTime(decision, name, pending);
+            // A backup of an earlier release may omit any id that was issued before it began.
+            long unlistedTimeMillis = pending.getUnlistedIssueTimeMs() > 0
+                    ? pending.getUnlistedIssueTimeMs()
+                    : request.getRestorePage().getBackupTimeMs();
+            RestoredDatabases.recordRestore(decision.getView(), decision.getBatch(), name, unlistedTimeMillis);
             Databases.putDatabase(decision, name, database);
         }
         if (Retention.getHorizon(database.build()) > 0) {
@@ -185,24 +190,6 @@ public final class DatabaseImport {
                 .setImportVersion(lastVersion + 1)
                 .setNextBlockId(Math.max(database.getNextBlockId(), dropped.getNextBlockId()));
         Restorer.publishRestore(decision, request, database, backupVersion, "Restore from a backup");
-    }
-
-    private static void recordRestoreTime(Decision decision, String name, PendingImport pending) {
-        RestoreTimes.recordRestore(
-                decision.getView(),
-                decision.getBatch(),
-                name,
-                Math.max(decision.getWallTime().getMaxMillis(), pending.getUnlistedIssueTimeMs()));
-    }
-
-    /** Until a restore time that is too late, every request would be uncertain. */
-    private static void checkClocks(WallTime now) {
-        if (now.getMaxMillis() - now.getMinMillis() > WallTime.MAX_SKEW.toMillis()) {
-            throw new FailureException(
-                    FailureCode.CLOCK_SKEW,
-                    "The leader's clock reads " + Instant.ofEpochMilli(now.nodeMillis()) + ", but its reference reads "
-                            + Instant.ofEpochMilli(now.referenceMillis()) + "; correct it and run the restore again");
-        }
     }
 
     /** Returns the database's entry: {@code stored}, or the one that begins the first page. */
@@ -248,7 +235,7 @@ public final class DatabaseImport {
                 }
                 if (family == Family.MANIFESTS) {
                     importOutcome(
-                            decision,
+                            page,
                             Versions.MANIFESTS.parseValue(entry.getValue()),
                             requireNonNull(database),
                             pending,
@@ -288,11 +275,7 @@ public final class DatabaseImport {
     }
 
     private static void importOutcome(
-            Decision decision,
-            Manifest manifest,
-            DatabaseEntry database,
-            PendingImport.Builder pending,
-            Ledger ledger) {
+            RestorePage page, Manifest manifest, DatabaseEntry database, PendingImport.Builder pending, Ledger ledger) {
         if (pending.hasDroppedEntry()) {
             if (manifest.getVersion() == database.getVersion() && ledger.deniesCommit(manifest)) {
                 throw newDivergenceRefusal(database);
@@ -300,7 +283,7 @@ public final class DatabaseImport {
         } else if (!manifest.getRequestId().isEmpty()) {
             // A backup of release 0.3.0 lists only the ids that its own clocks dated in the future.
             RequestId id = RequestId.parse(manifest.getRequestId());
-            if (id.getIssueTimeMillis() >= decision.getWallTime().getMinMillis()) {
+            if (id.getIssueTimeMillis() >= page.getBackupTimeMs()) {
                 ledger.recordUnknownOutcome(id);
             }
         }

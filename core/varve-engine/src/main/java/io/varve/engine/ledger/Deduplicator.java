@@ -6,12 +6,10 @@ import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
-import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
-import io.varve.engine.state.RestoreTimes;
+import io.varve.engine.state.RestoredDatabases;
 import io.varve.engine.state.ResultRecords;
-import io.varve.engine.state.ShardCounter;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
@@ -38,10 +36,7 @@ public final class Deduplicator {
             return replayKey(decision.getView(), request, keyEntry);
         }
         RequestId id = RequestLedger.parseId(request);
-        LedgerEntry recorded = id == null
-                ? null
-                : RequestLedger.getEntry(
-                        decision.getView(), request.getDatabase(), id, CallerClock.of(request, decision.getWallTime()));
+        LedgerEntry recorded = id == null ? null : RequestLedger.getEntry(decision.getView(), request, id);
         String exemptId = recorded == null ? "" : recorded.getExemptTransactionId();
         if (recorded != null && !transactions.isOpen(decision.getView(), request.getDatabase(), exemptId)) {
             return replayRequest(decision.getView(), request, recorded);
@@ -163,15 +158,22 @@ public final class Deduplicator {
 
     /**
      * A position from the source of a restored database says nothing about a fence here. One that this log has not reached is
-     * certainly the source's. Without a request id, which dates the run, any may be, for one ledger retention.
+     * certainly the source's, and any other may be.
      */
     private static boolean isFencedInAnotherLog(Decision decision, KeyEntry entry, Request request) {
-        IndexView view = decision.getView();
         return entry.getFencePosition() > 0
                 && (request.getLogPosition() >= decision.getLogPosition()
-                        || (request.getRequestId().isEmpty()
-                                && RestoreTimes.getLatestHorizon(view, request.getDatabase())
-                                        > ShardCounter.LEDGER_HORIZON.get(view)));
+                        || (RestoredDatabases.isRestored(decision.getView(), request.getDatabase())
+                                && !hasLocalPosition(entry, request)));
+    }
+
+    /** Returns whether the run shows that it began in this cluster: by its id, or by a position that this log has returned. */
+    private static boolean hasLocalPosition(KeyEntry entry, Request request) {
+        RequestId id = RequestLedger.parseId(request);
+        return id != null
+                && (!id.clusterId().isEmpty()
+                        || request.getWitnessedPositionsCount() > 0
+                        || request.getLogPosition() == entry.getFencePosition());
     }
 
     private static String getOwner(Request request) {
@@ -179,12 +181,15 @@ public final class Deduplicator {
     }
 
     private static Response newSupersededResponse(Decision decision, Request request, KeyEntry entry) {
-        boolean needsId = request.getRequestId().isEmpty() && isFencedInAnotherLog(decision, entry, request);
+        boolean needsId = RestoredDatabases.isRestored(decision.getView(), request.getDatabase())
+                && !hasLocalPosition(entry, request);
         String message = "Idempotency key '" + request.getIdempotencyKey()
                 + "' was resolved, or another run of it was refused, after this run may have begun: the fence is at log position "
                 + entry.getFencePosition()
                 + ". This run has no effect. Run the job again, without a resolve, which would stop its other runs"
-                + (needsId ? ". After a restore from a backup, that run needs a new request_id" : "");
+                + (needsId
+                        ? ". After a restore from a backup, that run needs a new request_id that names this cluster"
+                        : "");
         return Failures.newResponse(
                 Failures.newFailure(FailureCode.SUPERSEDED, message).setLogPosition(entry.getFencePosition()));
     }

@@ -3,7 +3,7 @@ package io.varve.engine.ledger;
 import io.varve.engine.catalog.DatabaseImport;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.state.Decision;
-import io.varve.engine.state.ShardCounter;
+import io.varve.engine.state.RestoredDatabases;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.Manifest;
 
@@ -26,7 +26,7 @@ public record ImportLedger(Decision decision, String database) implements Databa
         }
         RequestId id = RequestId.parse(requestId);
         return RequestLedger.isCovered(view, id)
-                && id.getIssueTimeMillis() >= ShardCounter.RESTORE_HORIZON.get(view)
+                && id.getIssueTimeMillis() >= RestoredDatabases.getHorizon(view, database)
                 && RequestLedger.findEntry(view, database, id) == null;
     }
 }

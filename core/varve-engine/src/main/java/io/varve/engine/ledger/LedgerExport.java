@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.state.RestoredDatabases;
+import io.varve.engine.state.ShardCounter;
 import io.varve.protocol.RequestId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the newest request ids of one database for its backup, whose restore must not run them again (R8). The ledger mixes a
- * shard's databases and can hold 100 million entries, so the scan may end early. The restore time then covers the older ids.
+ * shard's databases and can hold 100 million entries, so the scan may end early. The last page then has the issue time up to
+ * which ids are omitted. So it has if the ledger was trimmed, or the database itself was restored.
  */
 public final class LedgerExport {
     private static final int MIN_SCANNED_ENTRY_COUNT = 250_000;
@@ -30,11 +33,13 @@ public final class LedgerExport {
         Cursor cursor = RequestLedger.scanCoveredEntries(
                 view, requireNonNull(previous.nextKey).toByteArray());
         BackupPage.Builder page = BackupPage.newBuilder();
+        long unlistedTimeMillis =
+                Math.max(ShardCounter.LEDGER_HORIZON.get(view), RestoredDatabases.getHorizon(view, database)) - 1;
         long count = previous.scannedCount;
         for (; cursor.next(); count++) {
             RequestId id = RequestLedger.decodeId(cursor.getKey());
             if (count >= MIN_SCANNED_ENTRY_COUNT && id.getIssueTimeMillis() < minIssueTimeMillis) {
-                page.setUnlistedIssueTimeMs(id.getIssueTimeMillis());
+                unlistedTimeMillis = Math.max(unlistedTimeMillis, id.getIssueTimeMillis());
                 break;
             }
             if (count == previous.scannedCount + STEP_ENTRY_COUNT) {
@@ -44,6 +49,8 @@ public final class LedgerExport {
                 page.addFutureRequestIds(id.toString());
             }
         }
-        return new Step(page.build(), null, count);
+        // Zero denotes a backup of an earlier release.
+        return new Step(
+                page.setUnlistedIssueTimeMs(Math.max(1, unlistedTimeMillis)).build(), null, count);
     }
 }

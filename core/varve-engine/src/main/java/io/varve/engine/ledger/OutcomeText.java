@@ -1,5 +1,6 @@
 package io.varve.engine.ledger;
 
+import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.OutcomeReportOrBuilder;
@@ -30,7 +31,7 @@ final class OutcomeText {
         CommitReceipt receipt = report.getResponse().getReceipt();
         StringBuilder text = new StringBuilder(
                 "Version " + receipt.getVersion() + ", at " + Instant.ofEpochMilli(receipt.getCommitTimeMs()) + ".");
-        if (!receipt.getRequestId().isEmpty() && !receipt.getRequestId().equalsIgnoreCase(requestId)) {
+        if (!receipt.getRequestId().isEmpty() && !RequestId.isSameId(receipt.getRequestId(), requestId)) {
             text.append(" Request ").append(receipt.getRequestId()).append(" committed the job.");
         }
         if (report.getDatabaseDropped()) {

@@ -7,11 +7,9 @@ import io.varve.engine.format.ChangedTables;
 import io.varve.engine.format.KeyEntry;
 import io.varve.engine.format.LedgerEntry;
 import io.varve.engine.index.IndexView;
-import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Query;
-import io.varve.engine.state.RestoreTimes;
 import io.varve.engine.state.ResultRecords;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
@@ -34,11 +32,8 @@ public final class Outcomes {
 
     public Response getOutcome(Query query, Request request) {
         query.requireWholeLog();
-        Records records = findRecords(
-                query.getView(),
-                request,
-                request.getGetOutcome().getTransactionId(),
-                CallerClock.of(request, query.getWallTime()));
+        Records records =
+                findRecords(query.getView(), request, request.getGetOutcome().getTransactionId());
         OutcomeReport.Builder report = records.toReport();
         if (report.getState() == State.CANCELLED && hasOpenExemption(query.getView(), request.getDatabase(), records)) {
             report.setState(State.NOT_FOUND);
@@ -63,19 +58,12 @@ public final class Outcomes {
     /** Reports the commit if there is one. Otherwise ensures that no run that has begun so far can take effect. */
     public Response resolveOutcome(Decision decision, Request request) {
         IndexView view = decision.getView();
-        Records records = findRecords(
-                view,
-                request,
-                request.getResolve().getTransactionId(),
-                CallerClock.of(request, decision.getWallTime()));
+        Records records = findRecords(view, request, request.getResolve().getTransactionId());
         OutcomeReport.Builder report = records.toReport();
         if (report.getState() == State.COMMITTED) {
             return describeOutcome(view, request, records, report);
         }
-        RequestId unusedId = records.unusedId();
-        if (unusedId != null && records.key().isEmpty()) {
-            RequestLedger.requireWellAfterRestore(view, request.getDatabase(), unusedId);
-        }
+
         if (!records.key().isEmpty()) {
             String owner = request.getResolve().getExemptOwner();
             String exemptOwner = IdempotencyKeys.isSuperseded(records.keyEntry(), request, owner) ? "" : owner;
@@ -85,6 +73,13 @@ public final class Outcomes {
         if (records.transaction().getState() == TransactionDescriptor.State.OPEN) {
             transactions.abortTransaction(
                     decision, request.getDatabase(), records.transaction().getId());
+        }
+        RequestId unusedId = records.unusedId();
+        if (unusedId != null && RequestLedger.mayHaveRunInSource(view, request.getDatabase(), unusedId)) {
+            // The id can no longer run, but "cancelled" could deny a commit that the restore has lost (R8).
+            RequestLedger.recordUnknownOutcome(decision.getBatch(), request.getDatabase(), unusedId);
+            return Failures.newResponse(RequestLedger.newRestoredException(request.getDatabase(), unusedId)
+                    .getFailure());
         }
         RequestId id = records.getExemptTransactionId().isEmpty() ? records.unusedId() : RequestLedger.parseId(request);
         if (id != null) {
@@ -153,25 +148,25 @@ public final class Outcomes {
                 : requireNonNull(records.ledgerEntry()).getChangedTables();
     }
 
-    private Records findRecords(IndexView view, Request request, String transactionId, CallerClock clock) {
+    private Records findRecords(IndexView view, Request request, String transactionId) {
         String database = request.getDatabase();
         String key = request.getIdempotencyKey();
         RequestId id = RequestLedger.parseId(request);
-        TransactionDescriptor transaction = findTransaction(view, request, transactionId, clock);
+        TransactionDescriptor transaction = findTransaction(view, request, transactionId);
         // The ledger entry under a transaction's id is that of its begin request, which says nothing about its commit.
         // A key is kept forever, so it settles a request whose id is below the horizon.
         if (id == null
                 || RequestId.isSameId(request.getRequestId(), transaction.getId())
-                || isSettledByKey(view, database, key, id, clock)) {
+                || isSettledByKey(view, request, id)) {
             return new Records(key, IdempotencyKeys.getEntry(view, database, key), null, null, transaction);
         }
-        LedgerEntry entry = RequestLedger.getEntry(view, database, id, clock);
+        LedgerEntry entry = RequestLedger.getEntry(view, request, id);
         if (entry != null
                 && RequestId.isSameId(entry.getResponse().getTransaction().getOwner(), request.getRequestId())) {
             // The id is that of a begin or resume request, and so names an owner of the transaction.
             Request unnamed = request.toBuilder().clearRequestId().build();
             return findRecords(
-                    view, unnamed, entry.getResponse().getTransaction().getId(), clock);
+                    view, unnamed, entry.getResponse().getTransaction().getId());
         }
         RequestLedger.requireRestoredJob(view, request, entry);
         if (entry != null && entry.getIsPrefixPolicy() && entry.getResponse().hasReceipt()) {
@@ -188,30 +183,29 @@ public final class Outcomes {
     }
 
     /** A restored backup lacks the keys that were committed after it, so only a receipt settles an earlier request (R8). */
-    private static boolean isSettledByKey(
-            IndexView view, String database, String key, RequestId id, CallerClock clock) {
-        return !key.isEmpty()
-                && (RestoreTimes.precedesRestore(view, database, id, clock)
-                        ? IdempotencyKeys.getEntry(view, database, key).hasReceipt()
-                        : !RequestLedger.isCovered(view, id));
+    private static boolean isSettledByKey(IndexView view, Request request, RequestId id) {
+        String database = request.getDatabase();
+        String key = request.getIdempotencyKey();
+        if (key.isEmpty()) {
+            return false;
+        }
+        boolean mayBeLost =
+                !RequestLedger.isRunnable(view, request, id) || RequestLedger.mayHaveRunInSource(view, database, id);
+        return mayBeLost
+                ? IdempotencyKeys.getEntry(view, database, key).hasReceipt()
+                : !RequestLedger.isCovered(view, id);
     }
 
     /** Returns the transaction that {@code transactionId} or else the request id names, or the default instance. */
-    private TransactionDescriptor findTransaction(
-            IndexView view, Request request, String transactionId, CallerClock clock) {
+    private TransactionDescriptor findTransaction(IndexView view, Request request, String transactionId) {
         String id = transactionId.isEmpty() ? request.getRequestId() : transactionId;
         TransactionDescriptor transaction =
                 id.isEmpty() ? null : transactions.findTransaction(view, request.getDatabase(), id);
         if (transaction == null
                 && !transactionId.isEmpty()
-                && !isSettledByKey(
-                        view,
-                        request.getDatabase(),
-                        request.getIdempotencyKey(),
-                        RequestId.parse(transactionId),
-                        clock)) {
+                && !isSettledByKey(view, request, RequestId.parse(transactionId))) {
             RequestLedger.requireCovered(view, RequestId.parse(transactionId));
-            RequestLedger.requireAfterRestore(view, request.getDatabase(), RequestId.parse(transactionId), clock);
+            RequestLedger.requireKnownTransaction(view, request, RequestId.parse(transactionId));
         }
         return transaction == null ? TransactionDescriptor.getDefaultInstance() : transaction;
     }

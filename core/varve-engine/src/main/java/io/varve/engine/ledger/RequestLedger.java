@@ -6,15 +6,13 @@ import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
-import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
-import io.varve.engine.state.RestoreTimes;
+import io.varve.engine.state.RestoredDatabases;
 import io.varve.engine.state.ResultRecords;
 import io.varve.engine.state.ShardCounter;
 import io.varve.engine.state.StateFamily;
-import io.varve.engine.state.WallTime;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.FailureCode;
@@ -22,6 +20,7 @@ import io.varve.protocol.v1.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -59,21 +58,48 @@ public final class RequestLedger {
         return id.getIssueTimeMillis() >= ShardCounter.LEDGER_HORIZON.get(view);
     }
 
-    /** Fails with {@code LEDGER_EXPIRED} if {@code id}, which has no record, may have run after a restored backup (R8). */
-    public static void requireAfterRestore(IndexView view, String database, RequestId id, CallerClock clock) {
-        if (clock.precedesCluster(id)) {
-            throw new FailureException(
-                    FailureCode.LEDGER_EXPIRED,
-                    "Request " + id + " was issued at " + Instant.ofEpochMilli(id.getIssueTimeMillis())
-                            + ", before this cluster was created, so it may have run in another cluster."
-                            + " If the id is new, its host's clock is behind");
-        }
-        if (RestoreTimes.precedesRestore(view, database, id, clock)) {
+    /**
+     * Fails with {@code LEDGER_EXPIRED} unless the absence of the transaction {@code id} proves that it never began (R8). Its
+     * begin request may have run in the source of a backup, which omits transactions.
+     */
+    public static void requireKnownTransaction(IndexView view, Request request, RequestId id) {
+        String database = request.getDatabase();
+        requireRunnable(view, request, id);
+        if (mayHaveRunInSource(view, database, id) || Objects.equals(findEntry(view, database, id), UNKNOWN_OUTCOME)) {
             throw newRestoredException(database, id);
         }
     }
 
-    /** Records that {@code id} was decided in the source of a restored database, although its issue time may be later (R8). */
+    /** Returns whether {@code id} may run if it has no record: neither another cluster nor a backup can hold its commit. */
+    static boolean isRunnable(IndexView view, Request request, RequestId id) {
+        return !namesOtherCluster(request, id)
+                && id.getIssueTimeMillis() >= RestoredDatabases.getHorizon(view, request.getDatabase());
+    }
+
+    /** Returns whether the source of a backup may have committed the runnable {@code id} after that backup. */
+    static boolean mayHaveRunInSource(IndexView view, String database, RequestId id) {
+        return id.clusterId().isEmpty() && RestoredDatabases.isRestored(view, database);
+    }
+
+    private static void requireRunnable(IndexView view, Request request, RequestId id) {
+        if (!isRunnable(view, request, id)) {
+            throw namesOtherCluster(request, id)
+                    ? new FailureException(
+                            FailureCode.LEDGER_EXPIRED,
+                            "Request " + id + " belongs to another cluster, where it may have run. This cluster, "
+                                    + request.getReceiver().getClusterId()
+                                    + ", has no record of it and never runs it")
+                    : newRestoredException(request.getDatabase(), id);
+        }
+    }
+
+    /** The node that accepted {@code request} has made its own cluster the receiver. */
+    private static boolean namesOtherCluster(Request request, RequestId id) {
+        return !id.clusterId().isEmpty()
+                && !id.clusterId().equals(request.getReceiver().getClusterId());
+    }
+
+    /** Records that the source of a restored database may have decided {@code id}, which then never runs (R8). */
     public static void recordUnknownOutcome(WriteBatch batch, String database, RequestId id) {
         putEntry(batch, database, id, UNKNOWN_OUTCOME);
     }
@@ -112,19 +138,11 @@ public final class RequestLedger {
         }
     }
 
-    private static FailureException newRestoredException(String database, RequestId id) {
+    static FailureException newRestoredException(String database, RequestId id) {
         return new FailureException(
                 FailureCode.LEDGER_EXPIRED,
-                "Request " + id + " may have been issued before database '" + database
-                        + "' was restored from a backup that does not hold its outcome");
-    }
-
-    /** Like {@link #requireAfterRestore}, but allows for an id from an unknown clock that was ahead. */
-    static void requireWellAfterRestore(IndexView view, String database, RequestId id) {
-        long horizon = RestoreTimes.getLatestHorizon(view, database);
-        if (horizon > 0 && id.getIssueTimeMillis() < horizon + WallTime.MAX_SKEW.toMillis()) {
-            throw newRestoredException(database, id);
-        }
+                "Database '" + database + "' was restored from a backup, and request " + id
+                        + " may have run in the source of that backup. It will not run here");
     }
 
     /** Fails with {@code LEDGER_EXPIRED} if {@code id} is below the horizon (R8). */
@@ -138,18 +156,31 @@ public final class RequestLedger {
         }
     }
 
-    /** Returns the entry of {@code id}, or null if it provably never ran. Fails below the horizon. */
-    static @Nullable LedgerEntry getEntry(IndexView view, String database, RequestId id, CallerClock clock) {
+    /** Returns the entry of {@code id}, or null if it provably has no effect on the request's database. Fails without such proof. */
+    static @Nullable LedgerEntry getEntry(IndexView view, Request request, RequestId id) {
+        String database = request.getDatabase();
         requireCovered(view, id);
         LedgerEntry entry = findEntry(view, database, id);
         if (entry == null) {
-            requireAfterRestore(view, database, id, clock);
-        } else if (entry.equals(UNKNOWN_OUTCOME)
-                || (entry.getResponse().hasFailure() && RestoreTimes.precedesImport(view, database, id, clock))) {
-            // This cluster refused or cancelled the id before it received the backup, in which it may have committed.
+            requireRunnable(view, request, id);
+        } else if (entry.equals(UNKNOWN_OUTCOME) || isRefusalBeforeImport(view, database, id, entry)) {
             throw newRestoredException(database, id);
         }
         return entry;
+    }
+
+    /** Returns whether this cluster may have refused {@code id} before it received a backup whose source committed it. */
+    private static boolean isRefusalBeforeImport(IndexView view, String database, RequestId id, LedgerEntry entry) {
+        long horizon = entry.getResponse().hasFailure() ? RestoredDatabases.getOwnHorizon(view, database) : 0;
+        if (horizon == 0) {
+            return false;
+        }
+        // The name had no database until then.
+        FailureCode code =
+                ResultRecords.toMessage(entry.getResponse()).getFailure().getCode();
+        return id.getIssueTimeMillis() < horizon
+                || (id.clusterId().isEmpty()
+                        && (code == FailureCode.DATABASE_NOT_FOUND || code == FailureCode.REQUEST_CANCELLED));
     }
 
     /** Unlike with {@link #getEntry}, null proves nothing. */

@@ -85,6 +85,11 @@ public final class LogReplica {
         return tail.getEndPosition();
     }
 
+    /** Returns the highest position that the replica has held, which a discarded tail does not lower. */
+    public long getKnownPosition() {
+        return Math.max(getEndPosition(), tail.getDiscardedPosition());
+    }
+
     /** Returns the seals after the checkpoint, if that is still in the log of format version 1. */
     public List<LegacyWalk.Seal> getLegacySeals() {
         return walker.getLegacySeals();

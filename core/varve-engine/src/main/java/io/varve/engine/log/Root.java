@@ -25,11 +25,12 @@ public record Root(
         @Nullable LegacyPosition legacyCheckpoint,
         List<LogExtent> extents,
         IndexManifest manifest,
+        EpochHistory history,
         long revision,
         String token) {
     /** The root of a new shard. */
-    static final Root INITIAL =
-            new Root(EpochId.INITIAL, "", "", null, List.of(), IndexManifest.getDefaultInstance(), 0, "");
+    static final Root INITIAL = new Root(
+            EpochId.INITIAL, "", "", null, List.of(), IndexManifest.getDefaultInstance(), EpochHistory.EMPTY, 0, "");
 
     /** Returns the log position up to which the index files and the packs hold everything. */
     public long getCheckpoint() {
@@ -71,7 +72,8 @@ public record Root(
                 .setFirstPosition(position)
                 .setFirstSlot(slot)
                 .build();
-        return new Root(epoch, leaderId, leaderAddress, null, List.of(extent), newManifest, revision + 1, token);
+        return new Root(
+                epoch, leaderId, leaderAddress, null, List.of(extent), newManifest, history, revision + 1, token);
     }
 
     /** Returns the next revision, in which the open extent is closed before {@code endSlot} and {@code next} follows it. */
@@ -91,11 +93,13 @@ public record Root(
                 legacyCheckpoint,
                 List.copyOf(newExtents),
                 manifest,
+                history.withEpoch(newEpoch, next.getFirstPosition()),
                 revision + 1,
                 token);
     }
 
     Root withToken(String newToken) {
-        return new Root(epoch, leaderId, leaderAddress, legacyCheckpoint, extents, manifest, revision, newToken);
+        return new Root(
+                epoch, leaderId, leaderAddress, legacyCheckpoint, extents, manifest, history, revision, newToken);
     }
 }

@@ -111,6 +111,7 @@ public record ShardLog(StoreClient store, int shard) {
                 message.hasLegacyCheckpoint() ? message.getLegacyCheckpoint() : null,
                 message.getExtentsList(),
                 ObjectFormat.parseMessage(key, manifest, IndexManifest.parser()),
+                new EpochHistory(message.getHistoryList()),
                 message.getRevision(),
                 object.token());
     }
@@ -122,6 +123,7 @@ public record ShardLog(StoreClient store, int shard) {
                 .setLeaderId(root.leaderId())
                 .setLeaderAddress(root.leaderAddress())
                 .addAllExtents(root.extents())
+                .addAllHistory(root.history().entries())
                 .setRevision(root.revision())
                 .setBodyChecksum(ObjectFormat.computeChecksum(body));
         if (root.legacyCheckpoint() != null) {

@@ -5,6 +5,7 @@ import io.varve.engine.format.LogSection;
 import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.index.WriteBatch;
+import io.varve.engine.log.EpochHistory;
 import io.varve.engine.log.EpochId;
 import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.log.LegacyWalk;
@@ -55,6 +56,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Epoch.class);
 
     private final EpochId id;
+    private final EpochHistory history;
     private final long startPosition;
     private final long startMicros;
     private final ShardLog log;
@@ -88,6 +90,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
             EngineOptions options,
             Listener listener) {
         this.id = start.root().epoch();
+        this.history = start.root().history();
         this.log = shardLog.newChild();
         this.eventLoop = eventLoop;
         this.checkpointTimer = new CheckpointTimer(log.store().getEnvironment());
@@ -387,6 +390,10 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     private LeadershipLostException newLossException(String reason) {
         return new LeadershipLostException("Epoch " + id + " of shard " + log.shard() + " ended: " + reason);
+    }
+
+    EpochHistory getHistory() {
+        return history;
     }
 
     CheckpointTimer getCheckpointTimer() {

@@ -4,6 +4,7 @@ import io.varve.engine.catalog.RemovalPreloader;
 import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.index.IndexView;
 import io.varve.protocol.Requests;
+import io.varve.protocol.v1.EpochPosition;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request for a shard's leader. After {@link #submit}, it is confined to the event loop. */
 final class LeaderWork extends RequestWork {
-    /** A shorter delay is not worth a copy of each response. */
+
     private static final long MIN_REPORTED_DELAY_MILLIS = 5;
 
     final boolean isMutation;
@@ -50,14 +51,35 @@ final class LeaderWork extends RequestWork {
             long nowNanos = leader.getEpoch().getEnvironment().nanoTime();
             queueMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - getArrivalNanos());
             timer.recordStart(nowNanos);
-            leader.executeRequest(this);
+            executeIfWitnessed(leader);
         }
     }
 
-    Response addQueueDelay(Response response) {
-        return isMutation && queueMillis >= MIN_REPORTED_DELAY_MILLIS
-                ? response.toBuilder().setQueueDelayMs((int) queueMillis).build()
-                : response;
+    /** R44: only a leader without a successor can tell that a position is lost, and not just later than its own log. */
+    private void executeIfWitnessed(Leader current) {
+        Epoch epoch = current.getEpoch();
+        // A reader may have seen a segment whose confirmation has not arrived yet.
+        EpochPosition missing = epoch.getHistory()
+                .findMissingPosition(request, epoch.getWriter().getAppendedPosition());
+        if (missing == null) {
+            current.executeRequest(this);
+        } else {
+            epoch.confirmLeadership()
+                    .whenComplete((ignored, error) -> reply.complete(
+                            error == null
+                                    ? role.getHistoryLossReporter().reportLoss(request, missing)
+                                    : role.newNotLeaderResponse()));
+        }
+    }
+
+    /** Adds the durable position of {@code epoch} (R44) and the queue delay to {@code response}, whose records are durable. */
+    Response completeResponse(Response response, Epoch epoch) {
+        Response.Builder completed = epoch.getHistory()
+                .addPosition(response.toBuilder(), epoch.getWriter().getDurablePosition());
+        if (isMutation && queueMillis >= MIN_REPORTED_DELAY_MILLIS) {
+            completed.setQueueDelayMs((int) queueMillis);
+        }
+        return completed.build();
     }
 
     boolean isStarted() {

@@ -2,11 +2,14 @@ package io.varve.engine.shard;
 
 import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.index.IndexView;
+import io.varve.engine.log.EpochHistory;
 import io.varve.engine.log.LeadershipLostException;
+import io.varve.engine.log.LogReplica;
 import io.varve.engine.state.Query;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.v1.EpochPosition;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaWork extends RequestWork {
     private static final long STORE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private record Answer(Query query, Response response) {}
+    /** {@code missingPosition} is one that the caller has seen and the state lacks, which may only be behind. */
+    private record Answer(
+            Query query, Response response, @Nullable EpochPosition missingPosition) {}
 
     private final EventLoop eventLoop;
     private final ReadLease lease;
@@ -50,6 +55,7 @@ final class ReplicaWork extends RequestWork {
         }
         role.useReplica().readState(view -> answerQuery(view, null)).whenComplete((answer, error) -> {
             if (error == null
+                    && answer.missingPosition() == null
                     && !answer.query().requiresLatest()
                     && !answer.response().hasFailure()) {
                 continueOrReply(answer, null);
@@ -67,14 +73,26 @@ final class ReplicaWork extends RequestWork {
             if (error == null) {
                 lease.recordProof(proofStart);
             }
-            continueOrReply(answer, error);
+            if (error == null && answer.missingPosition() != null) {
+                // R44: the state has every decision that was durable when the request arrived.
+                reply.complete(role.getHistoryLossReporter().reportLoss(request, answer.missingPosition()));
+            } else {
+                continueOrReply(answer, error);
+            }
         });
     }
 
     private Answer answerQuery(IndexView view, byte @Nullable [] resumeKey) {
         view.runInTurnOf(this);
         Query query = new Query(view, 0, null, resumeKey);
-        return new Answer(query, Operations.answerQuery(query, request));
+        LogReplica replica = role.useReplica();
+        EpochHistory history = replica.getRoot().history();
+        long position = replica.getKnownPosition();
+        EpochPosition missing = resumeKey == null ? history.findMissingPosition(request, position) : null;
+
+        Response response = Operations.answerQuery(query, request);
+        return new Answer(
+                query, history.addPosition(response.toBuilder(), position).build(), missing);
     }
 
     private void continueOrReply(Answer answer, @Nullable Throwable error) {

@@ -57,6 +57,7 @@ public final class Shard {
     private final ShardLog log;
     private final LogReplica replica;
     private final ReadLease standbyLease;
+    private final HistoryLossReporter historyLossReporter;
 
     private volatile LeadershipState state = new LeadershipState.Following();
     private volatile boolean isLastLeader;
@@ -72,6 +73,8 @@ public final class Shard {
         this.queue = new AdmissionQueue(context.store().getEnvironment(), eventLoop, 1);
         this.log = new ShardLog(context.store().newChild(eventLoop), shard);
         this.standbyLease = new ReadLease(context.store().getEnvironment(), ReadLease.STANDBY_DURATION_NANOS);
+        this.historyLossReporter =
+                new HistoryLossReporter(shard, context.store().getEnvironment());
         this.replica = new LogReplica(log, context.streams(), context.indexCache(), context.memoryPool());
         context.memoryPool()
                 .getQueue(MemoryPool.Stage.REPLICAS)
@@ -257,6 +260,11 @@ public final class Shard {
         return context.streams().isRedundancyReduced();
     }
 
+    /** Returns whether a client has recently shown this process a position that the shard's log lacks (R44). */
+    public boolean hasLostHistory() {
+        return historyLossReporter.hasRecentReport();
+    }
+
     /** Reads the leader's statistics. The result is empty if this process does not lead. */
     public CompletableFuture<Optional<ShardStatistics>> readStatistics() {
         return CompletableFuture.completedFuture(Optional.ofNullable(state.leader()))
@@ -414,6 +422,11 @@ public final class Shard {
         public LogReplica useReplica() {
             recordReplicaUse();
             return replica;
+        }
+
+        @Override
+        public HistoryLossReporter getHistoryLossReporter() {
+            return historyLossReporter;
         }
 
         @Override

@@ -19,4 +19,6 @@ interface ShardRole {
     LogReplica useReplica();
 
     Response newNotLeaderResponse();
+
+    HistoryLossReporter getHistoryLossReporter();
 }

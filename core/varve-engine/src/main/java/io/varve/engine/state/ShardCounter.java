@@ -19,7 +19,7 @@ public enum ShardCounter {
     UPLOAD_ROTATION_TIME(5),
     /** The log position from which every release is followed by an erasure. Zero until the earlier ones are queued. */
     ERASURE_START_POSITION(6),
-    /** The highest value in {@link RestoreTimes}, so that a later request needs one lookup. */
+    /** The highest value in {@link RestoredDatabases}, so that a later request needs one lookup. */
     RESTORE_HORIZON(7),
     /** The durable log position at the last decision. The delay of each decision up to it is recorded (R15). */
     DURABLE_POSITION(9),

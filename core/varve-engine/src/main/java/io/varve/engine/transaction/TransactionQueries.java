@@ -3,7 +3,6 @@ package io.varve.engine.transaction;
 import io.varve.engine.catalog.Databases;
 import io.varve.engine.catalog.PageScan;
 import io.varve.engine.index.Family;
-import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.JournalRecords;
 import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
@@ -20,9 +19,8 @@ public final class TransactionQueries {
 
     public static Response getTransaction(Query query, Request request) {
         query.requireWholeLog();
-        TransactionKey key = new TransactionKey(
-                request.getDatabase(), request.getGetTransaction().getId());
-        return TransactionState.load(query.getView(), key, CallerClock.of(request, query.getWallTime()))
+        return TransactionState.load(
+                        query.getView(), request, request.getGetTransaction().getId())
                 .toResponse(query.getLeaseTimeMillis());
     }
 
@@ -53,10 +51,7 @@ public final class TransactionQueries {
     public static Response listBatches(Query query, Request request) {
         query.requireWholeLog();
         ListBatches list = request.getListBatches();
-        TransactionState transaction = TransactionState.load(
-                query.getView(),
-                new TransactionKey(request.getDatabase(), list.getTransactionId()),
-                CallerClock.of(request, query.getWallTime()));
+        TransactionState transaction = TransactionState.load(query.getView(), request, list.getTransactionId());
         transaction.requireOpen();
         TransactionKey key = transaction.key;
         PageScan scan = new PageScan(

@@ -6,7 +6,6 @@ import io.varve.engine.index.Family;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.Outcomes;
 import io.varve.engine.ledger.RequestLedger;
-import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.Keys;
@@ -15,6 +14,7 @@ import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.protocol.v1.TransactionDescriptor;
 import io.varve.protocol.v1.TransactionHandle;
@@ -48,7 +48,7 @@ final class TransactionState {
         if (transaction != null) {
             return transaction;
         }
-        // Release 0.3.0 stored the spelling of the begin request.
+        // The stored id may have or lack a cluster id, and release 0.3.0 stored the spelling of the begin request.
         String storedId = Outcomes.findTransactionId(view, key.database(), canonicalId);
         return RequestId.isSameId(storedId, canonicalId) ? findExact(view, key.database(), storedId) : null;
     }
@@ -62,17 +62,26 @@ final class TransactionState {
 
     /** Returns an open or closed transaction. Only one below the ledger horizon can have been forgotten (R13). */
     static TransactionState load(IndexView view, TransactionKey key) {
-        return load(view, key, CallerClock.NONE);
+        TransactionState transaction = find(view, key);
+        if (transaction == null) {
+            throw newAbsenceException(view, key);
+        }
+        return transaction;
     }
 
-    /** Like {@link #load(IndexView, TransactionKey)}, for an id that a request names. */
-    static TransactionState load(IndexView view, TransactionKey key, CallerClock clock) {
+    /** Like {@link #load(IndexView, TransactionKey)}, for an {@code id} that {@code request} names, which may be another cluster's. */
+    static TransactionState load(IndexView view, Request request, String id) {
+        TransactionKey key = new TransactionKey(request.getDatabase(), id);
         TransactionState transaction = find(view, key);
-        if (transaction != null) {
-            return transaction;
+        if (transaction == null) {
+            RequestLedger.requireKnownTransaction(view, request, RequestId.parse(id));
+            throw newAbsenceException(view, key);
         }
-        RequestLedger.requireAfterRestore(view, key.database(), RequestId.parse(key.id()), clock);
-        throw RequestLedger.isCovered(view, RequestId.parse(key.id()))
+        return transaction;
+    }
+
+    private static FailureException newAbsenceException(IndexView view, TransactionKey key) {
+        return RequestLedger.isCovered(view, RequestId.parse(key.id()))
                 ? new FailureException(
                         FailureCode.TRANSACTION_NOT_FOUND,
                         "Database '" + key.database() + "' has no transaction " + key.id())

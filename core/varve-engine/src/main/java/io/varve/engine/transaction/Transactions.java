@@ -10,7 +10,6 @@ import io.varve.engine.format.TransactionEntry;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.ledger.CommittedTables;
 import io.varve.engine.ledger.RequestDigests;
-import io.varve.engine.state.CallerClock;
 import io.varve.engine.state.Decision;
 import io.varve.engine.state.FailureException;
 import io.varve.engine.state.JournalRecords;
@@ -192,10 +191,7 @@ public final class Transactions {
     }
 
     private static TransactionState loadTransaction(Decision decision, Request request, TransactionHandle handle) {
-        return TransactionState.load(
-                decision.getView(),
-                new TransactionKey(request.getDatabase(), handle.getId()),
-                CallerClock.of(request, decision.getWallTime()));
+        return TransactionState.load(decision.getView(), request, handle.getId());
     }
 
     private static Response renewLease(Decision decision, TransactionState transaction) {

@@ -43,23 +43,26 @@ abstract class BackupTestBase {
                 newProgress()));
     }
 
-    BackupReport restoreDatabase(String name, int maxPageCount) {
-        DatabaseRestore.PageSender sender = (database, page) -> {
+    DatabaseRestore.PageSender newPageSender(int maxPageCount) {
+        return (database, page) -> {
             checkState(page.getIndex() < maxPageCount, "The restore was killed");
-            return leader.startUpload(fixture.newRequest().setDatabase(name).setRestorePage(page))
+            return leader.startUpload(fixture.newRequest().setDatabase(database).setRestorePage(page))
                     .thenCompose(leader.shard::executeAsLeader)
                     .thenApply(response -> {
                         checkState(response.hasReceipt(), "%s", response);
                         return (int) response.getReceipt().getVersion();
                     });
         };
+    }
+
+    BackupReport restoreDatabase(String name, int maxPageCount) {
         String clusterId = HexFormat.of()
                 .toHexDigits(fixture.environment
                         .await(ClusterIdentity.read(fixture.store, fixture.environment))
                         .orElseThrow()
                         .format()
                         .clusterId());
-        return restoreDatabase(new DatabaseRestore.Destination(clusterId, name, sender));
+        return restoreDatabase(new DatabaseRestore.Destination(clusterId, name, newPageSender(maxPageCount)));
     }
 
     void restoreToOtherCluster(DatabaseRestore.PageSender sender) {

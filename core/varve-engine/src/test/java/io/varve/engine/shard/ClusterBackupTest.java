@@ -1,5 +1,9 @@
 package io.varve.engine.shard;
 
+import static io.varve.engine.shard.ShardFixture.RESTORED_ID;
+import static io.varve.engine.shard.ShardFixture.SOURCE_ID;
+import static io.varve.engine.shard.ShardFixture.issueIn;
+import static io.varve.engine.shard.ShardFixture.receiveIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,17 +97,18 @@ class ClusterBackupTest {
 
     @Test
     void reportsUnknownRequestsAsUncertain() {
-        Request.Builder known = source.newCommit("before");
-        leader.execute(known);
-        Request.Builder begin = source.newRequest().setBeginTransaction(BeginTransaction.getDefaultInstance());
-        leader.execute(begin);
+        Request.Builder known = issueIn(SOURCE_ID, source.newCommit("before"));
+        leader.execute(receiveIn(SOURCE_ID, known));
+        Request.Builder begin =
+                issueIn(SOURCE_ID, source.newRequest()).setBeginTransaction(BeginTransaction.getDefaultInstance());
+        leader.execute(receiveIn(SOURCE_ID, begin));
         createBackup();
-        Request.Builder lost = source.newCommit("after").setIdempotencyKey("job");
-        leader.execute(lost);
+        Request.Builder lost = issueIn(SOURCE_ID, source.newCommit("after")).setIdempotencyKey("job");
+        assertThat(leader.execute(receiveIn(SOURCE_ID, lost)).hasReceipt()).isTrue();
 
         ShardFixture restored = restoreCluster(source, backupTestbed);
         TestNode node = restored.startLeader();
-        assertThat(node.execute(known).getReplayed()).isTrue();
+        assertThat(node.execute(receiveIn(RESTORED_ID, known)).getReplayed()).isTrue();
         for (Request.Builder request : List.of(
                 lost,
                 lost.clone().setResolve(Resolve.getDefaultInstance()),
@@ -116,7 +121,9 @@ class ClusterBackupTest {
                 restored.newRequest()
                         .setAbortTransaction(AbortTransaction.newBuilder()
                                 .setTransaction(TransactionHandle.newBuilder().setId(begin.getRequestId()))))) {
-            assertThat(node.execute(request).getFailure().getCode())
+            assertThat(node.execute(receiveIn(RESTORED_ID, request))
+                            .getFailure()
+                            .getCode())
                     .as("%s", request)
                     .isEqualTo(FailureCode.LEDGER_EXPIRED);
         }
@@ -130,12 +137,12 @@ class ClusterBackupTest {
     void reportsLostRequestsFromAClockThatIsAheadAsUncertain() {
         long leadMillis = Duration.ofHours(1).toMillis();
         createBackup();
-        Request.Builder lost = source.newCommit("lost").setRequestId(generateId(source, leadMillis));
-        Request.Builder begin = source.newRequest()
-                .setRequestId(generateId(source, leadMillis))
+        Request.Builder lost =
+                issueIn(SOURCE_ID, source.newCommit("lost").setRequestId(generateId(source, leadMillis)));
+        Request.Builder begin = issueIn(SOURCE_ID, source.newRequest().setRequestId(generateId(source, leadMillis)))
                 .setBeginTransaction(BeginTransaction.getDefaultInstance());
-        leader.execute(lost);
-        leader.execute(begin);
+        assertThat(leader.execute(receiveIn(SOURCE_ID, lost)).hasReceipt()).isTrue();
+        leader.execute(receiveIn(SOURCE_ID, begin));
         ShardFixture restored = restoreCluster(source, backupTestbed);
         TestNode node = restored.startLeader();
         List<Request.Builder> requests = List.of(
@@ -146,22 +153,19 @@ class ClusterBackupTest {
                         .setAbortTransaction(AbortTransaction.newBuilder()
                                 .setTransaction(TransactionHandle.newBuilder().setId(begin.getRequestId()))));
 
-        assertThat(requests)
-                .allSatisfy(request ->
-                        assertThat(node.execute(request).getFailure().getCode()).isEqualTo(FailureCode.LEDGER_EXPIRED));
-        Request.Builder fresh = restored.newCommit("new")
-                .setRequestId(generateId(restored, leadMillis))
-                .setClientTimeMs(restored.environment.currentTimeMillis() + leadMillis);
-        assertThat(node.execute(fresh).getReceipt().getVersion()).isEqualTo(1);
-
-        // The issue times are now in the past, and only the client's clock shows their age.
-        restored.environment.runFor(Duration.ofMillis(2 * leadMillis));
-        long clientMillis = restored.environment.currentTimeMillis() + leadMillis;
-        assertThat(requests)
-                .allSatisfy(request -> assertThat(node.execute(request.setClientTimeMs(clientMillis))
-                                .getFailure()
-                                .getCode())
-                        .isEqualTo(FailureCode.LEDGER_EXPIRED));
+        // In the second round, the issue times are in the past.
+        for (int round = 1; round <= 2; round++) {
+            assertThat(requests)
+                    .allSatisfy(request -> assertThat(node.execute(receiveIn(RESTORED_ID, request))
+                                    .getFailure()
+                                    .getCode())
+                            .isEqualTo(FailureCode.LEDGER_EXPIRED));
+            Request.Builder fresh =
+                    issueIn(RESTORED_ID, restored.newCommit("new").setRequestId(generateId(restored, leadMillis)));
+            assertThat(node.execute(receiveIn(RESTORED_ID, fresh)).getReceipt().getVersion())
+                    .isEqualTo(round);
+            restored.environment.runFor(Duration.ofMillis(2 * leadMillis));
+        }
     }
 
     private static String generateId(ShardFixture fixture, long leadMillis) {
@@ -469,9 +473,12 @@ class ClusterBackupTest {
     }
 
     @Test
-    void refusesToRestoreWithAClockThatIsFarAhead() {
+    void runsNewRequestsAfterARestoreWithAClockThatIsFarAhead() {
         createBackup();
-        assertThatThrownBy(() -> restoreWithClockOffset(Duration.ofHours(8))).hasMessageContaining("clock");
+        ShardFixture restored = openCopy(source, restoreWithClockOffset(Duration.ofHours(8)));
+
+        assertThat(restored.startLeader().execute(restored.newCommit("new")).hasReceipt())
+                .isTrue();
     }
 
     @Test
@@ -574,7 +581,7 @@ class ClusterBackupTest {
     }
 
     /** Returns a fixture with the objects of {@code testbed}, whose clock is just ahead of that of {@code fixture}. */
-    private static ShardFixture openCopy(ShardFixture fixture, Testbed testbed) {
+    static ShardFixture openCopy(ShardFixture fixture, Testbed testbed) {
         ShardFixture copy = new ShardFixture(3, OPTIONS, readObjects(testbed));
         copy.environment.runFor(
                 Duration.ofMillis(fixture.environment.currentTimeMillis() + 1 - copy.environment.currentTimeMillis()));

@@ -6,6 +6,10 @@ import static io.varve.engine.shard.ClusterBackupTest.killAfterRequests;
 import static io.varve.engine.shard.ClusterBackupTest.newProgress;
 import static io.varve.engine.shard.ClusterBackupTest.replaceTable;
 import static io.varve.engine.shard.ShardFixture.DATABASE;
+import static io.varve.engine.shard.ShardFixture.RESTORED_ID;
+import static io.varve.engine.shard.ShardFixture.SOURCE_ID;
+import static io.varve.engine.shard.ShardFixture.issueIn;
+import static io.varve.engine.shard.ShardFixture.receiveIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,7 +85,7 @@ class DatabaseBackupTest extends BackupTestBase {
         removal.getCommitBuilder().getChangesBuilder(0).addRemovedBlockIds(1);
         leader.execute(leader.uploadBlocks(removal));
         createBackup(scope);
-        Request.Builder earlier = fixture.newCommit("third");
+        Request.Builder earlier = issueIn(SOURCE_ID, fixture.newCommit("third"));
 
         assertThatThrownBy(() -> restoreDatabase("copy", 3)).hasMessageContaining("killed");
         assertThat(leader.execute(fixture.newCommit("early").setDatabase("copy"))
@@ -97,11 +101,11 @@ class DatabaseBackupTest extends BackupTestBase {
         assertThat(restoreDatabase("copy", Integer.MAX_VALUE).reusedObjectCount())
                 .isEqualTo(2);
 
-        assertThat(leader.execute(earlier.clone().setDatabase("copy"))
+        assertThat(leader.execute(receiveIn(RESTORED_ID, earlier).setDatabase("copy"))
                         .getFailure()
                         .getCode())
                 .isEqualTo(FailureCode.LEDGER_EXPIRED);
-        assertThat(leader.execute(earlier).hasReceipt())
+        assertThat(leader.execute(receiveIn(SOURCE_ID, earlier)).hasReceipt())
                 .as("the same id in another database of the shard")
                 .isTrue();
         assertThat(leader.execute(fixture.newCommit("first").setDatabase("copy").setIdempotencyKey("job"))
@@ -328,9 +332,14 @@ class DatabaseBackupTest extends BackupTestBase {
     }
 
     @Test
-    void refusesToFinishARestoreOnALeaderWhoseClockIsFarAhead() {
+    void runsNewRequestsAfterARestoreOnALeaderWhoseClockIsFarAhead() {
         createBackup(DATABASE);
-        assertThatThrownBy(() -> restoreThroughHost(createHost(8 * 3600))).hasMessageContaining("CLOCK_SKEW");
+        restoreThroughHost(createHost(8 * 3600));
+
+        assertThat(fixture.startLeader()
+                        .execute(fixture.newCommit("new").setDatabase("copy"))
+                        .hasReceipt())
+                .isTrue();
     }
 
     @Test

@@ -38,13 +38,15 @@ class LedgerTest {
 
         ShardFixture.TestNode successor = fixture.startLeader();
         long sendNanos = fixture.environment.nanoTime();
-        Response first = successor.execute(commit);
+        Response first =
+                successor.execute(commit).toBuilder().clearEpochPosition().build();
         long elapsedMillis =
                 Duration.ofNanos(fixture.environment.nanoTime() - sendNanos).toMillis();
 
         // Only the first re-send waits for the revision record, which the leader reports as a queue delay.
-        Response.Builder expected = original.toBuilder().setReplayed(true);
-        assertThat(successor.execute(commit)).isEqualTo(expected.build());
+        Response.Builder expected = original.toBuilder().setReplayed(true).clearEpochPosition();
+        assertThat(successor.execute(commit).toBuilder().clearEpochPosition().build())
+                .isEqualTo(expected.build());
         assertThat((long) first.getQueueDelayMs()).isLessThanOrEqualTo(elapsedMillis);
         assertThat(first)
                 .isEqualTo(expected.setQueueDelayMs(first.getQueueDelayMs()).build());

@@ -1,10 +1,18 @@
 package io.varve.engine.shard;
 
+import static io.varve.engine.shard.ClusterBackupTest.newProgress;
 import static io.varve.engine.shard.ShardFixture.DATABASE;
+import static io.varve.engine.shard.ShardFixture.RESTORED_ID;
+import static io.varve.engine.shard.ShardFixture.issueIn;
+import static io.varve.engine.shard.ShardFixture.receiveIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.engine.backup.Backup;
+import io.varve.engine.backup.DatabaseRestore;
+import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateDatabase;
+import io.varve.protocol.v1.EpochPosition;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetOutcome;
 import io.varve.protocol.v1.OutcomeReport;
@@ -16,7 +24,8 @@ import io.varve.testkit.Testbed;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R8, R10: request ids and log positions that reach a restored database from its source. */
 class RestoredOutcomeTest extends BackupTestBase {
@@ -26,9 +35,94 @@ class RestoredOutcomeTest extends BackupTestBase {
     }
 
     @Test
-    @ExpectedToFail("An id that was over five minutes ahead cannot be told from a new one after its issue time")
     void resolveDoesNotDenyLostCommitOfClockThatWasFarAhead() {
         verifyUncertainResolve(Duration.ofMinutes(6));
+    }
+
+    @Test
+    void resolveOfUnknownBareUuidIsUncertainAndStopsIt() {
+        createBackup(DATABASE);
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        Request.Builder commit = fixture.newCommit("late").setDatabase("copy");
+        Request.Builder resolve = commit.clone().setResolve(Resolve.getDefaultInstance());
+
+        for (Request.Builder request : List.of(resolve, commit, resolve)) {
+            assertThat(leader.execute(request).getFailure().getCode()).isEqualTo(FailureCode.LEDGER_EXPIRED);
+        }
+        assertThat(leader.execute(fixture.newCommit("new").setDatabase("copy"))
+                        .getReceipt()
+                        .getVersion())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void resolveOfAnIdOfTheRestoredClusterIsFinal() {
+        createBackup(DATABASE);
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        Request.Builder commit = receiveIn(
+                RESTORED_ID, issueIn(RESTORED_ID, fixture.newCommit("late").setDatabase("copy")));
+
+        assertThat(leader.execute(commit.clone().setResolve(Resolve.getDefaultInstance()))
+                        .getOutcome()
+                        .getState())
+                .isEqualTo(OutcomeReport.State.CANCELLED);
+        assertThat(leader.execute(commit).getFailure().getCode()).isEqualTo(FailureCode.REQUEST_CANCELLED);
+    }
+
+    /** No ledger has the id any more, so only the horizons of the backups can stop it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitBelowTheLedgerHorizonOfTheSourceNeverRunsAgain(boolean isCopiedTwice) {
+        ShardFixture source = new ShardFixture(2, ClusterBackupTest.OPTIONS.withLedgerRetention(Duration.ofSeconds(1)));
+        TestNode sourceLeader = source.startLeaderWithDatabase();
+        Request.Builder commit = source.newCommit("first");
+        sourceLeader.execute(commit);
+        source.environment.runFor(Duration.ofMinutes(5));
+        assertThat(sourceLeader.execute(commit).getFailure().getCode()).isEqualTo(FailureCode.LEDGER_EXPIRED);
+        Testbed backup = ClusterBackupTest.newTestbed(source);
+        source.environment.await(Backup.createBackup(
+                source.connectStore(), backup.connectStore("backup"), DATABASE, source.environment, newProgress()));
+        copyBackup(backup, backupTestbed);
+        fixture.environment.runFor(Duration.ofMinutes(6));
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        Request.Builder refused =
+                fixture.newCommit("first").setRequestId(commit.getRequestId()).setDatabase("copy");
+        if (isCopiedTwice) {
+            Testbed second = ClusterBackupTest.newTestbed(fixture);
+            fixture.environment.await(Backup.createBackup(
+                    fixture.connectStore(), second.connectStore("backup"), "copy", fixture.environment, newProgress()));
+            fixture.environment.await(DatabaseRestore.restoreDatabase(
+                    second.connectStore("restore"),
+                    null,
+                    new DatabaseRestore.Destination("other", "second", newPageSender(Integer.MAX_VALUE)),
+                    fixture.environment,
+                    newProgress()));
+            refused.setDatabase("second");
+        }
+
+        assertThat(leader.execute(refused).getFailure().getCode()).isEqualTo(FailureCode.LEDGER_EXPIRED);
+    }
+
+    @Test
+    void fenceSupersedesABareUuidUnlessItsCallerReadsThisLog() {
+        createBackup(DATABASE);
+        restoreDatabase("copy", Integer.MAX_VALUE);
+        leader.execute(fixture.newRequest()
+                .setDatabase("copy")
+                .clearRequestId()
+                .setIdempotencyKey("job")
+                .setResolve(Resolve.getDefaultInstance()));
+        EpochPosition latest = leader.execute(fixture.newCommit("later")).getEpochPosition();
+        Request.Builder run = fixture.newCommit("job")
+                .setDatabase("copy")
+                .setIdempotencyKey("job")
+                .setLogPosition(latest.getPosition());
+
+        assertThat(leader.execute(run).getFailure().getCode()).isEqualTo(FailureCode.SUPERSEDED);
+        assertThat(leader.execute(run.setRequestId(fixture.newRequest().getRequestId())
+                                .addWitnessedPositions(latest))
+                        .hasReceipt())
+                .isTrue();
     }
 
     @Test

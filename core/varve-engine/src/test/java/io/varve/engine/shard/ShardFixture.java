@@ -56,6 +56,8 @@ import java.util.zip.ZipInputStream;
 final class ShardFixture {
     static final String DATABASE = "acme";
     static final String TABLE = "events";
+    static final String SOURCE_ID = "000000000000000a";
+    static final String RESTORED_ID = "000000000000000b";
 
     final VirtualEnvironment environment;
     final ObjectStore store;
@@ -128,6 +130,19 @@ final class ShardFixture {
     Request.Builder newRequest() {
         RequestId id = RequestId.generate(environment.currentTimeMillis(), environment.getRandom());
         return Request.newBuilder().setDatabase(DATABASE).setRequestId(id.toString());
+    }
+
+    /** Makes {@code request} name the cluster {@code clusterId} in its id, as a client library does. */
+    static Request.Builder issueIn(String clusterId, Request.Builder request) {
+        return request.setRequestId(
+                RequestId.parse(request.getRequestId()).withClusterId(clusterId).toString());
+    }
+
+    /** Returns {@code request} as a node of the cluster {@code clusterId} passes it to a shard. */
+    static Request.Builder receiveIn(String clusterId, Request.Builder request) {
+        Request.Builder received = request.clone();
+        received.getReceiverBuilder().setClusterId(clusterId);
+        return received;
     }
 
     Request.Builder newCommit(String... blocks) {

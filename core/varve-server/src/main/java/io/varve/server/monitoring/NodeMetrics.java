@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Converts the state of a node to metrics at the time of a scrape. What cannot be read in time is omitted. */
 final class NodeMetrics {
@@ -104,6 +105,13 @@ final class NodeMetrics {
                 newCounter("varve_leadership_losses", "Epochs that ended without a handover.", counts.lossCount()));
     }
 
+    static List<Integer> listLostHistoryShards(List<Shard> shards) {
+        return IntStream.range(0, shards.size())
+                .filter(index -> shards.get(index).hasLostHistory())
+                .boxed()
+                .toList();
+    }
+
     private static List<MetricSnapshot> describeLeaders(List<Shard> shards) {
         List<Optional<ShardStatus>> statuses = shards.stream()
                 .map(shard -> Optional.of(shard.getStatus()).filter(ShardStatus::isLeader))
@@ -117,6 +125,10 @@ final class NodeMetrics {
                         "varve_log_redundancy_reduced",
                         "1 from the failure of a log store until no stream depends on it.",
                         shards.stream().anyMatch(Shard::isLogRedundancyReduced) ? 1 : 0),
+                newGauge(
+                        "varve_lost_history_shards",
+                        "Shards whose log lacked a position that a client had seen, in the last 24 hours.",
+                        listLostHistoryShards(shards).size()),
                 newShardGauge("varve_shard_epoch", "The leader's epoch.", statuses, status -> (double) status.epoch()),
                 newShardGauge(
                         "varve_shard_write_stall_seconds",

@@ -227,6 +227,8 @@ public final class NodeMonitor implements AutoCloseable {
                             NodeActivity.Builder activity = NodeActivity.newBuilder()
                                     .addAllSamples(history.getSamples())
                                     .putAllCheckpointStallSeconds(stalls)
+                                    .addAllLostHistoryShards(NodeMetrics.listLostHistoryShards(
+                                            requireNonNull(node).getShards()))
                                     .setIsLogRedundancyReduced(requireNonNull(node).getShards().stream()
                                             .anyMatch(Shard::isLogRedundancyReduced))
                                     .putAllPeerSamples(requireNonNull(reporter).listSilentPeers());

@@ -5,7 +5,9 @@ import io.varve.protocol.v1.NodeActivity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -14,28 +16,33 @@ import java.util.function.ToDoubleFunction;
  * @param failedReadShare of the recent block reads
  * @param throttledShare of the recent store requests
  * @param checkpointStallSeconds by shard, for those whose checkpoint is overdue
+ * @param lostHistoryShards those whose log lacks a position that a client has seen (R44)
  */
 record Symptoms(
         double failedReadShare,
         double throttledShare,
         Map<Integer, Integer> checkpointStallSeconds,
-        boolean isLogRedundancyReduced) {
+        boolean isLogRedundancyReduced,
+        Set<Integer> lostHistoryShards) {
     /** A read fails only after its retries, so a few seconds can pass without an answer. */
     private static final int SAMPLE_COUNT = 10;
 
     static Symptoms mergeActivities(List<NodeActivity> activities) {
         List<ActivitySample> recent = new ArrayList<>();
         Map<Integer, Integer> stalls = new TreeMap<>();
+        Set<Integer> lostHistoryShards = new TreeSet<>();
         for (NodeActivity activity : activities) {
             int count = activity.getSamplesCount();
             recent.addAll(activity.getSamplesList().subList(Math.max(0, count - SAMPLE_COUNT), count));
             stalls.putAll(activity.getCheckpointStallSecondsMap());
+            lostHistoryShards.addAll(activity.getLostHistoryShardsList());
         }
         return new Symptoms(
                 computeShare(recent, ActivitySample::getFailedBlockReadRate, ActivitySample::getBlockReadRate),
                 computeShare(recent, ActivitySample::getThrottledRequestRate, ActivitySample::getStoreRequestRate),
                 stalls,
-                activities.stream().anyMatch(NodeActivity::getIsLogRedundancyReduced));
+                activities.stream().anyMatch(NodeActivity::getIsLogRedundancyReduced),
+                lostHistoryShards);
     }
 
     private static double computeShare(

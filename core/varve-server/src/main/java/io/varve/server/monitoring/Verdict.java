@@ -54,6 +54,9 @@ record Verdict(Level level, List<String> reasons) {
             (symptoms.failedReadShare() > FAILING_READ_SHARE ? failures : warnings)
                     .add(formatPercent(symptoms.failedReadShare()) + " of block reads fail");
         }
+        symptoms.lostHistoryShards()
+                .forEach(shard -> warnings.add("Shard " + shard
+                        + " lacks a log position that a client has seen, so the store may have lost commits"));
         symptoms.checkpointStallSeconds()
                 .forEach((shard, seconds) -> warnings.add(
                         "Shard " + shard + " has not finished a checkpoint for " + seconds + " s, so the log grows"));

@@ -11,6 +11,7 @@ import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.MissingObjectException;
+import io.varve.protocol.EpochPositions;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.BlockContent;
 import io.varve.protocol.v1.BlockLocation;
@@ -86,6 +87,7 @@ public final class BlockReader {
             }
             return readBlock(block, new CacheKey(shard, locations))
                     .whenComplete((content, error) -> reservation.release())
+                    .thenApply(content -> EpochPositions.copyPosition(response, content))
                     .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof MissingObjectException
                                     && locateCount < MAX_LOCATE_COUNT
                             ? resolveRead(shard, request, storeRead.get(), storeRead, locateCount + 1)

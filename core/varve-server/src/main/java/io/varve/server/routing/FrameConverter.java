@@ -7,6 +7,7 @@ import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.EpochPositions;
 import io.varve.protocol.Requests;
 import io.varve.protocol.SectionedFrame;
 import io.varve.protocol.v1.BlockContent;
@@ -36,7 +37,7 @@ record FrameConverter(FlowControl flowControl) {
                         QueuedWork.Lane.READ,
                         Requests.getTimeoutNanos(request),
                         () -> reservation.tryResize(estimateConversionBytes(stored))
-                                ? convertFrame(stored)
+                                ? EpochPositions.copyPosition(response, convertFrame(stored))
                                 : MemoryPool.EXHAUSTED_RESPONSE)
                 .whenComplete((converted, error) -> reservation.release());
     }

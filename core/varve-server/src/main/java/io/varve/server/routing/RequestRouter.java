@@ -6,6 +6,7 @@ import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.engine.shard.ShardContext;
+import io.varve.protocol.EpochPositions;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
@@ -68,13 +69,16 @@ public final class RequestRouter {
             if (error != null) {
                 return ErrorResponses.describeError(error);
             }
+            if (request.hasInternal()) {
+                return response;
+            }
+            Response completed = EpochPositions.addShardCount(response, routes.size());
             Destination destination = route.getDestination();
-            return destination.isRemote() && !request.hasInternal()
-                    ? response.toBuilder()
+            return destination.isRemote()
+                    ? completed.toBuilder()
                             .setLeaderAddress(destination.address())
-                            .setLeaderNodeId(destination.nodeId())
                             .build()
-                    : response;
+                    : completed;
         });
     }
 

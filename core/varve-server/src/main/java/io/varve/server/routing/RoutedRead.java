@@ -132,6 +132,7 @@ final class RoutedRead {
         return !response.hasFailure()
                 || (outcomeClass != OutcomeClass.UNCERTAIN && outcomeClass != OutcomeClass.NOT_ADMITTED)
                 || Failures.hasCode(response, FailureCode.OVERLOADED)
-                || Failures.hasCode(response, FailureCode.LEDGER_EXPIRED);
+                || Failures.hasCode(response, FailureCode.LEDGER_EXPIRED)
+                || Failures.hasCode(response, FailureCode.HISTORY_LOST);
     }
 }

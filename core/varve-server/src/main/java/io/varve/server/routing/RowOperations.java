@@ -9,6 +9,7 @@ import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.engine.flow.QueuedWork;
 import io.varve.engine.flow.TenantTask;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.EpochPositions;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.runtime.WorkMeter;
 import io.varve.protocol.v1.BlockContent;
@@ -65,7 +66,8 @@ record RowOperations(FlowControl flowControl) {
                 .apply(blockRead)
                 .thenCompose(response -> response.hasFailure()
                         ? CompletableFuture.completedFuture(response)
-                        : decodeBlock(task, action, request, response.getBlockContent()));
+                        : decodeBlock(task, action, request, response.getBlockContent())
+                                .thenApply(page -> EpochPositions.copyPosition(response, page)));
     }
 
     /** Returns the commit that {@code commit_rows} stands for, or throws {@link IllegalArgumentException}. */

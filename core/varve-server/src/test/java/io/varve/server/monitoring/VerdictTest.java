@@ -8,6 +8,7 @@ import io.varve.server.monitoring.NodeRow.State;
 import io.varve.server.monitoring.Verdict.Level;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class VerdictTest {
@@ -48,10 +49,21 @@ class VerdictTest {
     }
 
     @Test
+    void shardWithLostHistoryIsNamedButDoesNotFailTheCluster() {
+        Symptoms symptoms = Symptoms.mergeActivities(
+                List.of(NodeActivity.newBuilder().addLostHistoryShards(7).build()));
+
+        Verdict verdict = Verdict.evaluateCluster(List.of(newRow(State.READY, 1)), 1, List.of(), symptoms);
+
+        assertThat(verdict.level()).isEqualTo(Level.DEGRADED);
+        assertThat(verdict.reasons()).singleElement().asString().startsWith("Shard 7 lacks a log position");
+    }
+
+    @Test
     void troubleOfTheStoreIsNotBlamedOnANode() {
         NodeRow stalled = new NodeRow("id", "host:1", "host:2", State.NOT_READY, List.of("store"), 1, 0);
         List<NodeRow> oneStalled = List.of(stalled, newRow(State.READY, 1));
-        assertThat(Verdict.evaluateCluster(oneStalled, 2, List.of(), new Symptoms(0, 0.4, Map.of(), false)))
+        assertThat(Verdict.evaluateCluster(oneStalled, 2, List.of(), new Symptoms(0, 0.4, Map.of(), false, Set.of())))
                 .isEqualTo(new Verdict(Level.FAILING, List.of("The store throttles 40% of requests")));
         assertThat(evaluateCluster(List.of(stalled, stalled), 2, List.of()))
                 .isEqualTo(new Verdict(Level.FAILING, List.of("The store confirms no node's writes")));

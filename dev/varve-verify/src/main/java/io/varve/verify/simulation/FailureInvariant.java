@@ -8,8 +8,10 @@ import io.varve.testkit.Message;
 import io.varve.testkit.Trace;
 import java.util.concurrent.CompletableFuture;
 
-/** Checks that a node reports no internal error, and no corruption that a fault did not cause. */
+/** Checks that a node reports no internal error, and no corruption or lost history that a fault did not cause. */
 final class FailureInvariant {
+    static final String ROLLBACK_COUNTER = "store_fault.rollback";
+
     private final Trace trace;
 
     FailureInvariant(Trace trace) {
@@ -34,7 +36,9 @@ final class FailureInvariant {
         boolean mayBeDamaged =
                 trace.getCount("store_fault.corrupt_read") + trace.getCount("store_fault.truncated_read") > 0
                         && !response.getFailure().getMessage().endsWith("does not exist");
-        if (code == FailureCode.INTERNAL || (code == FailureCode.CORRUPT_DATA && !mayBeDamaged)) {
+        if (code == FailureCode.INTERNAL
+                || (code == FailureCode.HISTORY_LOST && trace.getCount(ROLLBACK_COUNTER) == 0)
+                || (code == FailureCode.CORRUPT_DATA && !mayBeDamaged)) {
             trace.addViolation(
                     code.name(), new Message(trace.getCurrentProcess(), "caller", request, response).toString());
         }

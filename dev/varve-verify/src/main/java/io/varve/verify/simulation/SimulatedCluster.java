@@ -1,6 +1,7 @@
 package io.varve.verify.simulation;
 
 import io.varve.client.VarveClient;
+import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Futures;
 import io.varve.server.Node;
 import io.varve.server.NodeOptions;
@@ -141,6 +142,14 @@ final class SimulatedCluster {
                 .filter(SimulatedProcess::isAlive)
                 .map(nodesByProcess::get)
                 .anyMatch(node -> node != null && node.getShards().get(0).isLogRedundancyReduced());
+    }
+
+    /** Returns whether a running node reports that the shard of {@code database} has lost history (R44). */
+    boolean reportsLostHistory(String database) {
+        return nodesByProcess.values().stream()
+                .map(Node::getShards)
+                .anyMatch(shards ->
+                        shards.get(Requests.getShard(database, shards.size())).hasLostHistory());
     }
 
     SimulatedProcess startProcess(String host) {

@@ -37,6 +37,7 @@ public final class Simulation {
     private static final Duration HEALED_DURATION = Duration.ofSeconds(1);
     private static final Duration AUDIT_DELAY = Duration.ofSeconds(8);
     private static final int ZONAL_SEED_INTERVAL = 4;
+    private static final double ROLLBACK_SHARE = 0.3;
     private static final int CONVERGENCE_SECONDS = 120;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(15);
 
@@ -85,7 +86,12 @@ public final class Simulation {
                         .ifPresent(zones -> new SuccessiveZoneLosses(cluster, zones, this::commitToEachDatabase).run()),
                 this::auditReclamation,
                 this::checkClusterViews,
-                this::checkHistory);
+                this::checkHistory,
+                () -> {
+                    if (sampler.drawBoolean(ROLLBACK_SHARE)) {
+                        new StoreRollback(cluster).run();
+                    }
+                });
         for (Runnable phase : phases) {
             if (trace.getViolations().isEmpty()) {
                 phase.run();

@@ -155,7 +155,7 @@ class IdentityScenarioTest implements Scenario {
                         MessageFault.DROP,
                         message -> 0,
                         message -> original.process().isAlive() && message.isResponse());
-        RequestId id = RequestId.generate(fixture.environment.currentTimeMillis(), fixture.environment.getRandom());
+        RequestId id = client.generateRequestId();
         CompletableFuture<CommitResult> commit = MultiStoreFixture.startCommit(client, "tenant0");
         fixture.runSeconds(1);
         original.process().kill();

@@ -193,6 +193,13 @@ final class LostSegmentTest extends StreamTestBase {
     @ParameterizedTest
     @CsvSource({"false, 12, 0", "true, 1, 0", "true, 12, 2"})
     void readerOfLongStreamFindsLossAfterTheLastCommit(boolean isRecordHeld, int lostSlotCount, int delaySeconds) {
+        loseSlotsAfterReadOfLongStream(isRecordHeld, lostSlotCount);
+        runSeconds(delaySeconds);
+
+        assertReadIsRefused();
+    }
+
+    void loseSlotsAfterReadOfLongStream(boolean isRecordHeld, int lostSlotCount) {
         readLongStream(isRecordHeld);
         commitBlocks(lostSlotCount + 1);
         ToLongFunction<String> parseSlot =
@@ -202,9 +209,6 @@ final class LostSegmentTest extends StreamTestBase {
         loseObjects(listUnreplicatedKeys().stream()
                 .filter(key -> parseSlot.applyAsLong(key) < gapSlot + lostSlotCount)
                 .toList());
-        runSeconds(delaySeconds);
-
-        assertReadIsRefused();
     }
 
     @Test

@@ -2,7 +2,9 @@ package io.varve.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.client.Database;
 import io.varve.client.RejectedException;
+import io.varve.client.RequestIdentity;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.v1.NodeIdentity;
@@ -11,8 +13,12 @@ import io.varve.storage.PartitionedObjectStore;
 import io.varve.storage.WriteResult;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another cluster has the bucket, the endpoint or the read fallback that a process was configured with. */
 class ReplacedClusterTest implements Scenario {
@@ -54,6 +60,53 @@ class ReplacedClusterTest implements Scenario {
         assertThat(failure).isInstanceOf(RejectedException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b:7400,a:7400", "a:7400,b:7400", "down:7400,a:7400,b:7400"})
+    void newClientRefusesEndpointsOfTwoClustersBeforeAnyMutation(String endpoints) {
+        startCluster("a", "production");
+        startCluster("b", "staging");
+
+        assertRefusesMutations(fixture.newClientBuilder(endpoints).build());
+    }
+
+    @Test
+    void newClientRefusesFallbackOfAnotherClusterBeforeAnyMutation() {
+        startCluster("a", "production");
+        RunningNode other = startCluster("b", "staging");
+
+        assertRefusesMutations(fixture.newClientBuilder("a:7400")
+                .readFallback(newReader(other))
+                .build());
+    }
+
+    @Test
+    void endpointThatHangsDelaysOnlyTheFirstMutation() {
+        startCluster("a", "production");
+        fixture.testbed.network().addListener(fixture.testbed.startProcess("b"), request -> new CompletableFuture<>());
+        long startNanos = fixture.environment.nanoTime();
+
+        fixture.commitToAll(fixture.newClientBuilder("a:7400,b:7400").build());
+
+        assertThat(Duration.ofNanos(fixture.environment.nanoTime() - startNanos))
+                .isLessThan(Duration.ofSeconds(4));
+    }
+
+    private void assertRefusesMutations(VarveClient client) {
+        Database database = client.getDatabase("tenant0");
+        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0")))
+                .isInstanceOf(RejectedException.class)
+                .hasMessageContaining("different clusters");
+        assertThat(fixture.awaitFailure(database.newCommit()
+                        .addBlock("events", new byte[1])
+                        .idempotencyKey("job")
+                        .commitAsync()))
+                .hasMessageContaining("different clusters");
+        assertThat(fixture.awaitFailure(database.resolveAsync(RequestIdentity.ofIdempotencyKey("job"))))
+                .hasMessageContaining("different clusters");
+        assertThat(fixture.readVersions("a:7400")).containsOnly(0L);
+        assertThat(fixture.readVersions("b:7400")).containsOnly(0L);
+    }
+
     @Test
     void clientWithClusterIdIgnoresStaleFallback() {
         RunningNode stale = startCluster("b", "stale");
@@ -78,8 +131,8 @@ class ReplacedClusterTest implements Scenario {
         startCluster("b", "staging");
         String clusterId = startCluster("a", "production").node().getStatus().getClusterId();
 
-        fixture.commitToAll(
-                fixture.newClientBuilder("b:7400,a:7400").clusterId(clusterId).build());
+        fixture.commitToAll(fixture.newClientBuilder("varve://" + clusterId + "@b:7400,a:7400")
+                .build());
 
         assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
         assertThat(fixture.readVersions("b:7400")).containsOnly(0L);

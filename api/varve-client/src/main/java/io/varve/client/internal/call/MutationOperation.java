@@ -8,6 +8,7 @@ import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.client.internal.outcome.OutcomeClassifier.Attempts;
 import io.varve.client.internal.outcome.OutcomeClassifier.Verdict;
 import io.varve.protocol.Failures;
+import io.varve.protocol.RequestId;
 import io.varve.protocol.Requests;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
@@ -164,7 +165,7 @@ public final class MutationOperation implements Operation, Waiter {
         Request.Builder builder = Request.newBuilder()
                 .setClientTimeMs(context.environment().currentTimeMillis())
                 .setDatabase(request.getDatabase())
-                .setRequestId(hasKey ? operations.generateRequestId() : request.getRequestId())
+                .setRequestId(hasKey ? operations.generateRequestId().toString() : request.getRequestId())
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setLogPosition(request.getLogPosition())
                 .setResolve(Resolve.newBuilder()
@@ -198,7 +199,20 @@ public final class MutationOperation implements Operation, Waiter {
     }
 
     private void sendMutation() {
+        if (!hasCallerId) {
+            addClusterId();
+        }
         runStep(request, selectShedPolicy(), RetryLoop::start, this::handleResponse);
+    }
+
+    /** A client without a cluster id in its connection string may have made the request id before its first reply (R8). */
+    private void addClusterId() {
+        RequestId id = RequestId.parse(request.getRequestId());
+        if (id.clusterId().isEmpty()) {
+            request = request.toBuilder()
+                    .setRequestId(operations.addClusterId(id).toString())
+                    .build();
+        }
     }
 
     private ShedPolicy selectShedPolicy() {
@@ -229,8 +243,17 @@ public final class MutationOperation implements Operation, Waiter {
         });
         if (reason != null) {
             step.abort(reason);
-        } else {
+        } else if (context.router().getEndpointCheck().hasPassed()) {
             starter.accept(step);
+        } else {
+            step.startDeadlineTimer();
+            context.router().getEndpointCheck().verifyEndpoints().thenAccept(result -> {
+                if (result.hasFailure()) {
+                    step.finish(result);
+                } else {
+                    starter.accept(step);
+                }
+            });
         }
     }
 

@@ -94,8 +94,10 @@ public final class OperationFactory {
      */
     public MutationOperation startMutation(
             Request.Builder builder, @Nullable Response localFailure, boolean hasCallerId, @Nullable RunOrigin origin) {
-        // R8: a restored cluster needs this clock's lead to date the id.
-        Request request = (builder.getRequestId().isEmpty() ? builder.setRequestId(generateRequestId()) : builder)
+
+        Request request = (builder.getRequestId().isEmpty()
+                        ? builder.setRequestId(generateRequestId().toString())
+                        : builder)
                 .setClientTimeMs(context.environment().currentTimeMillis())
                 .build();
         MutationOperation operation = new MutationOperation(this, context, request, hasCallerId);
@@ -115,10 +117,15 @@ public final class OperationFactory {
         return origin.computeStart(status, context.environment().nanoTime());
     }
 
-    public String generateRequestId() {
+    /** Returns a new id, which names the cluster if the client knows it. */
+    public RequestId generateRequestId() {
         Environment environment = context.environment();
-        return RequestId.generate(environment.currentTimeMillis(), environment.getRandom())
-                .toString();
+        return addClusterId(RequestId.generate(environment.currentTimeMillis(), environment.getRandom()));
+    }
+
+    /** Returns {@code id} with the cluster's id, once the client knows it. Only this client may have sent {@code id}. */
+    public RequestId addClusterId(RequestId id) {
+        return id.withClusterId(context.router().getClusterId());
     }
 
     public StartingRuns getStartingRuns() {

@@ -47,7 +47,9 @@ public final class Router {
     private final Transport transport;
     private final @Nullable ReadFallback readFallback;
     private final ClusterBinding binding;
-    private final NodeState fallbackNode = new NodeState("read fallback", /* isEndpoint= */ false);
+    private final WitnessedPositions witnessedPositions = new WitnessedPositions();
+    private final EndpointCheck endpointCheck;
+    private final NodeState fallbackNode = new NodeState("read fallback");
     private final ShardMap shardMap;
     private final DeadlineQueue deadlines;
     private final EventLoop eventLoop;
@@ -67,6 +69,16 @@ public final class Router {
         this.readFallback = readFallback == null ? null : new ReadFallback(readFallback);
         this.deadlines = deadlines;
         this.eventLoop = eventLoop;
+        endpointCheck = new EndpointCheck(binding, shardMap, transport, this.readFallback, eventLoop);
+    }
+
+    /** Returns the id of the client's cluster, or an empty string until it is known. */
+    public String getClusterId() {
+        return binding.getReceiver().getClusterId();
+    }
+
+    public EndpointCheck getEndpointCheck() {
+        return endpointCheck;
     }
 
     /** Returns whether any node has ever replied. */
@@ -177,7 +189,16 @@ public final class Router {
     public CompletableFuture<Response> send(
             Selection selection, Request request, long timeoutNanos, Consumer<Response> handler) {
         NodeState node = selection.node();
-        if (verifiesIdentity() && needsStatusFirst(request, node)) {
+        Response loss = witnessedPositions.findLoss(request);
+        if (loss != null) {
+            handler.accept(loss);
+            return CompletableFuture.completedFuture(loss);
+        }
+        // Otherwise the client could not tell in which cluster an unanswered attempt ran.
+        if (verifiesIdentity()
+                && !binding.isDeclared()
+                && !binding.hasAnswer()
+                && Requests.getKind(request) == Requests.Kind.MUTATION) {
             return send(
                     selection,
                     STATUS_REQUEST,
@@ -190,7 +211,10 @@ public final class Router {
                                             "The cluster at " + node.getAddress() + " was not identified yet")));
         }
         long sendNanos = deadlines.getTimeNanos();
-        Request addressed = addReceiver(request, node);
+        Request addressed = request.toBuilder()
+                .setReceiver(binding.getReceiver())
+                .addAllWitnessedPositions(witnessedPositions.listPositions(request))
+                .build();
         CompletableFuture<Response> call;
         try {
             call = readFallback != null && node == fallbackNode
@@ -207,12 +231,22 @@ public final class Router {
                                 + (error == null ? "the response has no result" : error)));
                 return;
             }
-            Response response = verifiesIdentity() ? binding.verifyResponse(node, addressed, received) : received;
+            Response response = verifiesIdentity() || received.hasResponder()
+                    ? binding.verifyResponse(node.getAddress(), received)
+                    : received;
+            if (node == fallbackNode && Failures.hasCode(response, FailureCode.HISTORY_LOST)) {
+                // The fallback may only read an old copy of the store, so the nodes decide.
+                handler.accept(Failures.newResponse(
+                        FailureCode.STORE_UNAVAILABLE,
+                        "The read fallback's store lacks commits that this client has seen"));
+                return;
+            }
+            witnessedPositions.recordResponse(addressed, response);
             if (node != fallbackNode && !(response.hasFailure() && response.equals(Transport.CANCELLED))) {
                 observeResponse(selection, response, sendNanos);
             }
             if (Failures.hasCode(response, FailureCode.PERMISSION_DENIED)
-                    && addressed.hasReceiver()
+                    && verifiesIdentity()
                     && node != fallbackNode
                     && !request.hasGetClusterStatus()) {
                 // A node authorizes a request before it checks the receiver, but it answers the probe of any token.
@@ -233,34 +267,15 @@ public final class Router {
         return call;
     }
 
-    private boolean needsStatusFirst(Request request, NodeState node) {
-        Requests.Kind kind = Requests.getKind(request);
-        if (kind == Requests.Kind.MUTATION) {
-            // Otherwise the client could not tell in which cluster an unanswered attempt ran.
-            return !binding.isBound();
-        }
-        // A node of release 0.3.0 names its cluster only in its status.
-        return kind != Requests.Kind.NODE && !hasConnected && binding.expectsCluster() && node != fallbackNode;
-    }
-
     /** A handler in this process has no address that another could take. */
     private boolean verifiesIdentity() {
         return !(transport instanceof InProcessTransport);
     }
 
-    private Request addReceiver(Request request, NodeState node) {
-        if (!verifiesIdentity()) {
-            return request;
-        }
-        return node == fallbackNode
-                ? binding.addClusterId(request)
-                : binding.addReceiver(request, node, shardMap.getNodes());
-    }
-
     /** A node that refuses the token may be another cluster's, so its denial is final only if no other node is left. */
     private Response retryDenial(Response response) {
         return Failures.hasCode(response, FailureCode.UNAUTHENTICATED)
-                        && binding.isBound()
+                        && binding.hasAnswer()
                         && !shardMap.getNodes().stream().allMatch(NodeState::isSuspected)
                 ? Failures.newResponse(
                         FailureCode.UNREACHABLE, response.getFailure().getMessage())
@@ -274,11 +289,10 @@ public final class Router {
     private void observeResponse(Selection selection, Response response, long sendNanos) {
         long nowNanos = deadlines.getTimeNanos();
         if (!response.getLeaderAddress().isEmpty()) {
-            shardMap.applyLeaderHint(
-                    selection.shard(), response.getLeaderAddress(), response.getLeaderNodeId(), nowNanos);
+            shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
         } else if (Failures.hasCode(response, FailureCode.UNREACHABLE)
                 || Failures.hasCode(response, FailureCode.CONNECTION_LOST)
-                || (Failures.hasCode(response, FailureCode.UNAUTHENTICATED) && binding.isBound())) {
+                || (Failures.hasCode(response, FailureCode.UNAUTHENTICATED) && binding.hasAnswer())) {
             selection.node().recordConnectionFailure();
             connectionFailure = response.getFailure().getMessage();
             return;

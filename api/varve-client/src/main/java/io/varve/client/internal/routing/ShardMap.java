@@ -30,6 +30,7 @@ public final class ShardMap {
     private final List<String> endpoints;
     private volatile List<NodeState> nodes;
     private volatile AtomicReferenceArray<Route> routes = new AtomicReferenceArray<>(0);
+    private volatile List<String> memberAddresses = List.of();
     private volatile long nextRefreshNanos;
 
     /** Null after a change of a leader. */
@@ -41,7 +42,7 @@ public final class ShardMap {
     public ShardMap(List<String> endpoints) {
         this.endpoints = endpoints;
         for (String endpoint : endpoints) {
-            nodesByAddress.put(endpoint, new NodeState(endpoint, /* isEndpoint= */ true));
+            nodesByAddress.put(endpoint, new NodeState(endpoint));
         }
         nodes = List.copyOf(nodesByAddress.values());
     }
@@ -49,6 +50,13 @@ public final class ShardMap {
     /** Returns the endpoints in their configured order, followed by the discovered nodes. */
     List<NodeState> getNodes() {
         return nodes;
+    }
+
+    /** Returns the endpoints that the cluster has not reported as the addresses of its nodes. */
+    List<String> listUnconfirmedEndpoints() {
+        return endpoints.stream()
+                .filter(endpoint -> !memberAddresses.contains(endpoint))
+                .toList();
     }
 
     /** Returns the endpoints that lead a shard, or none if the first has never led one. */
@@ -72,7 +80,11 @@ public final class ShardMap {
     }
 
     public int getShard(Request request) {
-        int shardCount = routes.length();
+        return findShard(request, routes.length());
+    }
+
+    /** {@code shardCount} is zero if it is unknown. */
+    static int findShard(Request request, int shardCount) {
         boolean isKnown =
                 request.getListDatabases().getShard() < shardCount && Requests.getKind(request) != Requests.Kind.NODE;
         return isKnown ? Requests.getShard(request, shardCount) : UNKNOWN_SHARD;
@@ -88,12 +100,12 @@ public final class ShardMap {
         return nowNanos >= nextRefreshNanos;
     }
 
-    synchronized void applyLeaderHint(int shard, String address, String nodeId, long nowNanos) {
+    synchronized void applyLeaderHint(int shard, String address, long nowNanos) {
         if (shard < 0 || shard >= routes.length()) {
             return;
         }
         Route route = routes.get(shard);
-        NodeState leader = findOrAddNode(address, nodeId);
+        NodeState leader = findOrAddNode(address);
         if (leader != route.leader()) {
             routes.set(shard, new Route(leader, route.standby(), route.epoch(), nowNanos));
             leadingEndpoints = null;
@@ -118,12 +130,10 @@ public final class ShardMap {
 
         Set<@Nullable NodeState> usedNodes = new HashSet<>();
         for (NodeDescriptor descriptor : cluster.getNodesList()) {
-            NodeState node = findOrAddNode(descriptor.getAddress(), "");
-            if (node != null) {
-                node.recordDescriptor(descriptor);
-                usedNodes.add(node);
-            }
+            usedNodes.add(findOrAddNode(descriptor.getAddress()));
         }
+        memberAddresses =
+                cluster.getNodesList().stream().map(NodeDescriptor::getAddress).toList();
         AtomicReferenceArray<Route> newRoutes = new AtomicReferenceArray<>(cluster.getShardsCount());
         for (int shard = 0; shard < newRoutes.length(); shard++) {
             Route route = mergeRoute(getRoute(shard), cluster.getShards(shard), nowNanos);
@@ -141,26 +151,26 @@ public final class ShardMap {
         if (reported.getEpoch() < known.epoch()) {
             return known;
         }
-        NodeState leader = findOrAddNode(reported.getLeaderAddress(), reported.getLeaderNodeId());
+        NodeState leader = findOrAddNode(reported.getLeaderAddress());
         return new Route(
                 leader,
-                findOrAddNode(reported.getStandbyAddress(), reported.getStandbyNodeId()),
+                findOrAddNode(reported.getStandbyAddress()),
                 reported.getEpoch(),
                 leader == known.leader() ? known.changeNanos() : nowNanos);
     }
 
     @GuardedBy("this")
-    private @Nullable NodeState findOrAddNode(String address, String nodeId) {
+    private @Nullable NodeState findOrAddNode(String address) {
         if (address.isEmpty()) {
             return null;
         }
         NodeState node = nodesByAddress.get(address);
         if (node == null) {
-            node = new NodeState(address, /* isEndpoint= */ false);
+            node = new NodeState(address);
             nodesByAddress.put(address, node);
             nodes = List.copyOf(nodesByAddress.values());
         }
-        node.recordNodeId(nodeId);
+
         return node;
     }
 }
