@@ -2,6 +2,8 @@ package io.varve.tools.localcluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.varve.cli.command.Subcommand;
 import io.varve.cli.output.Fields;
 import io.varve.localcluster.ClusterConfig;
@@ -95,6 +97,9 @@ public final class UpCommand extends Subcommand {
                 .externalStore(storeUri)
                 .durableStore(true)
                 .secured(isSecured)
+                .nodeJvmOptions(Splitter.on(CharMatcher.whitespace())
+                        .omitEmptyStrings()
+                        .splitToList(System.getenv().getOrDefault("VARVE_JAVA_OPTS", "")))
                 .detached(isDetached);
         if (profileName != null) {
             checkArgument(storeUri == null, "--store-profile applies to the simulator, which --store replaces");
