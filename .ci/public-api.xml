@@ -78,6 +78,7 @@
             </includes>
             <!-- Intended changes. The changelog gives the upgrade step of each. -->
             <excludes>
+              <exclude>io.varve.client.Snapshot#getNameChangeTimes()</exclude>
               <exclude>io.varve.client.ChangeFeed#pollAsync()</exclude>
             </excludes>
           </parameter>

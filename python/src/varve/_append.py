@@ -6,7 +6,6 @@ import functools
 import json
 import sys
 from collections import OrderedDict
-from typing import NamedTuple
 
 import xxhash
 
@@ -14,31 +13,28 @@ from varve._arrow import (
     compute_max_row_count,
     convert_frame,
     describe_schema,
-    find_reused_name,
-    list_new_names,
     read_column_widths,
     read_decimal_scales,
     rename_columns,
     serialize_chunks,
     split_chunk,
 )
-from varve._call_start import CallStart
+from varve._columns import ColumnBindings, TableState
 from varve._fingerprint import compute_fingerprint
 from varve._frames import Frame, RefusedIndexError, omit_series_index
 from varve._job import Job, generate_request_id, is_unrecorded_conflict
 from varve._scan import check_typed_table
 from varve.errors import (
     IdentityReusedError,
-    InvalidRequestError,
     NotFoundError,
     RejectedError,
+    SchemaChangedError,
     VersionExpiredError,
-    create_rejection,
 )
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
 from varve.v1.commit_pb2 import Commit, CommitReceipt, TableChange, TransactionHandle
-from varve.v1.read_pb2 import GetSnapshot, ListBlocks, ListHistory, SnapshotDescriptor
+from varve.v1.read_pb2 import GetSnapshot, ListBlocks, ListHistory
 from varve.v1.rows_pb2 import EncodedRows, EncodeRows
 from varve.v1.service_pb2 import Request, Response
 from varve.v1.transaction_pb2 import AbortTransaction, Batch, BeginTransaction, StageBatch
@@ -73,42 +69,19 @@ async def _replay_commit(
     return await job.confirm_replay(replay, error)
 
 
-def _create_name_error(cause: str) -> RejectedError:
-    message = f"{cause}; repeat it with the current names"
-    return create_rejection(failures.Failure(code=failures.METADATA_CONFLICT, message=message))
-
-
-class _TableState(NamedTuple):
-    """The metadata and the generation are empty if the table is absent in the version."""
-
-    version: int = 0
-    metadata: bytes = b""
-    generation: bytes = b""
-    restore_version: int = 0
-
-
 class MetadataCache:
     """The last known metadata of tables. The leader refuses a commit that names stale metadata."""
 
     def __init__(self) -> None:
-        self._entries: OrderedDict[tuple[str, str], _TableState] = OrderedDict()
+        self._entries: OrderedDict[tuple[str, str], TableState] = OrderedDict()
 
-    def get_state(self, database: str, table: str) -> _TableState:
-        return self._entries.get((database, table)) or _TableState()
+    def get_state(self, database: str, table: str) -> TableState:
+        return self._entries.get((database, table)) or TableState()
 
-    def set_state(self, database: str, table: str, state: _TableState) -> None:
+    def set_state(self, database: str, table: str, state: TableState) -> None:
         self._entries[database, table] = state
         if len(self._entries) > _MAX_CACHED_TABLE_COUNT:
             self._entries.popitem(last=False)
-
-
-class AppendStart:
-    """The time and the cached table of a call, from before it waits for a thread or for capacity."""
-
-    def __init__(self, cache: MetadataCache, database: str, table: str) -> None:
-        self.call_start = CallStart()
-        self.cache = cache
-        self.cached_state = cache.get_state(database, table)
 
 
 class RefusedAppend:
@@ -138,19 +111,21 @@ class RefusedAppend:
 class Append:
     """One chunk travels in the commit itself, and more are staged in a transaction."""
 
-    def __init__(self, job: Job, start: AppendStart, commit: Commit, frame: Frame) -> None:
-        self._call_start = start.call_start
+    def __init__(self, job: Job, cache: MetadataCache, bindings: ColumnBindings, commit: Commit, frame: Frame) -> None:
         self._table = commit.changes[0].table
-        self._cached_state = start.cached_state
         rows = convert_frame(frame)
         self._chunks = list(serialize_chunks(rows))
         self.byte_count = sum(map(len, self._chunks))
-        self._columns = describe_schema(rows.schema).names
+        self._caller_names = describe_schema(rows.schema).names
+        # The names in the chunks, which follow renames.
+        self._columns = self._caller_names
         self._row_count = rows.num_rows
         self._job = job
-        self._cache = start.cache
+        self._cache = cache
+        self._bindings = bindings
         self._commit = commit
-        self._state = _TableState()
+        self._state = TableState()
+        self._assumed_state: TableState | None = None
         self._request = Request()
         self._request.job.retries_conflicts = True
         arguments = _describe_call(commit, self._columns)
@@ -167,10 +142,22 @@ class Append:
     async def commit_rows(self) -> CommitResult:
         await self._job.begin_run()
         try:
-            return await self._send_rows()
+            result = await self._send_rows()
         except IdentityReusedError as error:
             # The leader compares encoded blocks, which also depend on the table's schema and on the chunks.
-            return await _replay_commit(self._job, self._commit, self._fingerprints, error)
+            result = await _replay_commit(self._job, self._commit, self._fingerprints, error)
+        if self._assumed_state is not None:
+            await self._confirm_assumption(self._assumed_state, result)
+        return result
+
+    async def _confirm_assumption(self, state: TableState, result: CommitResult) -> None:
+        """Binds the names of an append that committed without a read of the table."""
+        if not (result.replayed and self._job.is_repeatable):
+            self._bindings.bind_names(self._caller_names, state)
+        elif not self._bindings.are_bound(self._caller_names):
+            # The leader did not compare the metadata. The rows are committed, so this read may fail.
+            with contextlib.suppress(RejectedError):
+                await self._bind_latest_names()
 
     async def _send_rows(self) -> CommitResult:
         if len(self._chunks) == 1:
@@ -218,9 +205,14 @@ class Append:
         return all(len(scales[name]) == 1 and scales[name] == committed_scales.get(name) for name in names)
 
     async def _get_known_metadata(self) -> bytes:
-        """Returns the cached metadata, unless its schema lacks one of the columns."""
-        metadata = self._cached_state.metadata
-        return await self._resolve_names() if not metadata or self._lacks_column(metadata) else metadata
+        """Returns the cached metadata, unless its schema lacks one of the columns or has another under its name."""
+        cached = self._cache.get_state(self._job.database, self._table)
+        with contextlib.suppress(SchemaChangedError):
+            self._rename_chunks(self._bindings.map_names(self._caller_names, cached))
+            if cached.metadata and not self._lacks_column(cached.metadata):
+                self._assumed_state = cached
+                return cached.metadata
+        return await self._resolve_names()
 
     def _lacks_column(self, metadata: bytes) -> bool:
         widths = read_column_widths(metadata)
@@ -230,9 +222,6 @@ class Append:
         operation = self._request.commit_rows
         operation.commit.CopyFrom(self._commit)
         change = operation.commit.changes[0]
-        if not self._state.version:
-            # A restore can bring back the cached metadata, although the names were others when the call began.
-            operation.commit.max_restore_version = self._cached_state.version
         while True:
             operation.rows = self._chunks[0]
             change.expected_metadata = metadata
@@ -243,40 +232,25 @@ class Append:
             if not is_unrecorded_conflict(response.failure) and response.failure.outcome_class != failures.INVALID:
                 return response
             metadata = await self._resolve_names()
-            if metadata == change.expected_metadata and response.failure.code != failures.VERSION_CONFLICT:
+            if metadata == change.expected_metadata:
                 return response
-            operation.commit.ClearField("max_restore_version")
 
     async def _resolve_names(self) -> bytes:
         """Returns the latest metadata, and gives the chunks the names that their columns have there."""
-        previous = self._state
-        metadata = await self._refresh_metadata()
-        known = previous if previous.version else self._cached_state
-        if metadata and (metadata != known.metadata or self._state.restore_version > known.version):
-            await self._job.run_step(self._follow_renames(previous))
-        return metadata
+        self._assumed_state = None
+        self._rename_chunks(await self._job.run_step(self._bind_latest_names()))
+        return self._state.metadata
 
-    async def _follow_renames(self, previous: _TableState) -> None:
-        earlier = previous if previous.version else await self._read_table_at_start()
-        names = list_new_names(self._columns, earlier.metadata, self._state.metadata)
-        # A version that a clock chose never overrides a name that the table has.
-        is_ambiguous = not previous.version and self._find_reused_name(self._columns, earlier) is not None
-        if names != self._columns and (is_ambiguous or await self._may_be_replaced(earlier)):
-            names = self._columns
-        self._check_names(names, earlier)
+    async def _bind_latest_names(self) -> tuple[str, ...]:
+        await self._refresh_state()
+        names = self._bindings.map_names(self._caller_names, self._state)
+        self._bindings.bind_names(self._caller_names, self._state)
+        return names
+
+    def _rename_chunks(self, names: tuple[str, ...]) -> None:
         if names != self._columns:
             self._chunks = [rename_columns(chunk, names) for chunk in self._chunks]
             self._columns = names
-
-    def _find_reused_name(self, new_names: tuple[str, ...], earlier: _TableState) -> str | None:
-        renames = dict(zip(self._columns, new_names, strict=True))
-        return find_reused_name(renames, earlier.metadata, self._state.metadata)
-
-    def _check_names(self, new_names: tuple[str, ...], earlier: _TableState) -> None:
-        if (name := self._find_reused_name(new_names, earlier)) is not None:
-            raise _create_name_error(
-                f"Another column of table '{self._table}' took the name '{name}' during the append"
-            )
 
     async def _send_staged_commit(self, handle: TransactionHandle) -> Response:
         metadata = await self._resolve_names()
@@ -302,7 +276,8 @@ class Append:
             if not is_unrecorded_conflict(response.failure):
                 return response
             previous = self._state
-            metadata = await self._refresh_metadata()
+            await self._job.run_step(self._refresh_state())
+            metadata = self._state.metadata
             if metadata in (b"", change.expected_metadata):
                 return response
             if await self._job.run_step(self._may_be_replaced(previous)):
@@ -310,7 +285,7 @@ class Append:
             change.ClearField("metadata")
             commit.transaction.sequence += 1
 
-    async def _may_be_replaced(self, earlier: _TableState) -> bool:
+    async def _may_be_replaced(self, earlier: TableState) -> bool:
         """A table that was replaced after `earlier` may use the staged blocks' column names for other columns."""
         version, generation = earlier.version, earlier.generation
         lacks_versions = False
@@ -347,78 +322,28 @@ class Append:
             for task in tasks:
                 task.cancel()
 
-    async def _refresh_metadata(self) -> bytes:
-        self._state = await self._job.run_step(self._read_latest_table())
+    async def _refresh_state(self) -> None:
+        self._state = await self._read_latest_table()
         self._cache.set_state(self._job.database, self._table, self._state)
-        return self._state.metadata
 
-    async def _read_latest_table(self) -> _TableState:
-        snapshot = await self._read_snapshot(GetSnapshot())
+    async def _read_latest_table(self) -> TableState:
+        snapshot = (await self._send_read(Request(get_snapshot=GetSnapshot()))).snapshot
         try:
             return (await self._read_table(snapshot.version))._replace(restore_version=snapshot.restore_version)
         except VersionExpiredError:
             return await self._read_latest_table()
 
-    async def _read_table_at_start(self) -> _TableState:
-        try:
-            version = await self._find_start_version()
-            if version >= 0:
-                return await self._read_table(version) if version < self._state.version else self._state
-        except VersionExpiredError:
-            pass
-        except (NotFoundError, InvalidRequestError):
-            # No typed table had this name then.
-            return _TableState()
-        return await self._select_substitute()
-
-    async def _select_substitute(self) -> _TableState:
-        """The cached names stand in for the start's version. With one change since then, it had those or the latest."""
-        snapshot, time_ms = await self._read_by_age(0)
-        changes = [change for change in snapshot.name_changes if change.version <= self._state.version]
-        cached = self._cached_state
-        if all(change.time_ms <= time_ms for change in changes):
-            return cached if cached.metadata else self._state
-        known = cached if cached.metadata and not self._lacks_column(cached.metadata) else _TableState()
-        if sum(change.version > known.version for change in changes) > 1:
-            self._check_names(self._columns, known)
-            raise _create_name_error(
-                f"Columns were renamed, dropped or restored during the append to table '{self._table}', "
-                "and the version at its start has expired"
-            )
-        return known
-
-    async def _find_start_version(self) -> int:
-        """Returns -1 if more names have changed since the start than the leader lists."""
-        snapshot, time_ms = await self._read_by_age(None)
-        # A step of the leader's clock misdates commits, but no name change.
-        versions: list[int] = [change.version - 1 for change in snapshot.name_changes if change.time_ms > time_ms]
-        # Commit times that are ahead of the leader's clock date nothing.
-        if snapshot.commit_time_ms > time_ms and not 0 < snapshot.age_time_ms < snapshot.commit_time_ms:
-            snapshot = await self._read_snapshot(GetSnapshot(as_of_time_ms=time_ms))
-        return min([snapshot.version, *versions])
-
-    async def _read_by_age(self, requested_age_ms: int | None) -> tuple[SnapshotDescriptor, int]:
-        """Also returns the start of the call by the leader's clock. None means the age of the call."""
-        call_age_ms = self._call_start.get_age_ms()
-        age_ms = call_age_ms if requested_age_ms is None else requested_age_ms
-        snapshot = await self._read_snapshot(GetSnapshot(as_of_age_ms=age_ms))
-        age_time_ms = snapshot.age_time_ms and snapshot.age_time_ms - (call_age_ms - age_ms)
-        return snapshot, self._call_start.estimate_leader_time_ms(call_age_ms, age_time_ms)
-
-    async def _read_snapshot(self, selector: GetSnapshot) -> SnapshotDescriptor:
-        return (await self._send_read(Request(get_snapshot=selector))).snapshot
-
-    async def _read_table(self, version: int) -> _TableState:
+    async def _read_table(self, version: int) -> TableState:
         try:
             listing = await self._send_read(
                 Request(list_blocks=ListBlocks(version=version, table=self._table, limit=1))
             )
         except NotFoundError as error:
             if error.code == "TABLE_NOT_FOUND":
-                return _TableState(version)
+                return TableState(version)
             raise
         check_typed_table(self._table, listing.block_page.table.metadata)
-        return _TableState(version, listing.block_page.table.metadata, listing.block_page.table_generation)
+        return TableState(version, listing.block_page.table.metadata, listing.block_page.table_generation)
 
     async def _send_read(self, request: Request) -> Response:
         request.database = self._job.database

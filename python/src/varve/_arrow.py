@@ -3,7 +3,7 @@
 import functools
 import re
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -73,32 +73,22 @@ def read_decimal_scales(metadata: bytes) -> dict[str, set[tuple[bytes, ...]]]:
     return scales
 
 
-def list_new_names(columns: tuple[str, ...], old_metadata: bytes, new_metadata: bytes) -> tuple[str, ...]:
-    """Returns the names that `columns` of `old_metadata` have in `new_metadata`."""
-    names = {_get_stored_name(field): field.name for field in _read_schema(new_metadata)}
-    new_names = {field.name: names.get(_get_stored_name(field), field.name) for field in _read_schema(old_metadata)}
-    renames = {old_name.lower(): name for old_name, name in new_names.items() if name != old_name}
-    return tuple(renames.get(name.lower(), name) for name in columns)
+class ColumnIds(NamedTuple):
+    """A column's id is its first stored name, which no rename changes."""
+
+    by_lower_name: dict[str, bytes]
+    names: dict[bytes, str]
+    dropped: frozenset[bytes]
 
 
-def find_reused_name(new_names: Mapping[str, str], old_metadata: bytes, new_metadata: bytes) -> str | None:
-    """Returns a key of `new_names` that names one column in `old_metadata`, while its value names another one now.
-
-    Without `old_metadata`, each name denoted the column that was created with it.
-    """
-    new_schema = _read_schema(new_metadata)
-    old, new = (
-        {field.name.lower(): _get_stored_name(field) for field in fields}
-        for fields in (_read_schema(old_metadata) or map(pa.Field.remove_metadata, new_schema), new_schema)
+@functools.lru_cache(256)
+def read_column_ids(metadata: bytes) -> ColumnIds:
+    schema = _read_schema(metadata)
+    return ColumnIds(
+        {field.name.lower(): _get_stored_name(field) for field in schema},
+        {_get_stored_name(field): field.name for field in schema},
+        frozenset(name for key, name in (schema.metadata or {}).items() if key.startswith(b"varve.dropped_name.")),
     )
-    dropped_names = (name for key, name in (new_schema.metadata or {}).items() if key.startswith(b"varve.dropped_"))
-    known_names = {*new.values(), *dropped_names}
-    for name, new_name in new_names.items():
-        stored_name = old.get(name.lower())
-        # A new table that never had the column takes no name.
-        if new.get(new_name.lower(), stored_name) != stored_name and stored_name in known_names:
-            return name
-    return None
 
 
 def rename_columns(chunk: bytes, names: tuple[str, ...]) -> bytes:

@@ -63,6 +63,10 @@ class VersionConflictError(RejectedError):
         return self.failure.current_version
 
 
+class SchemaChangedError(RejectedError):
+    """Another column has taken a name that the table handle had used. Check the names, and call `get_table` again."""
+
+
 class OffsetConflictError(RejectedError):
     """An offset did not have the expected value. Read it again, and continue from there."""
 
@@ -103,6 +107,7 @@ _REJECTION_TYPES: dict[str, type[RejectedError]] = {
     "VERSION_CONFLICT": VersionConflictError,
     "METADATA_CONFLICT": VersionConflictError,
     "OFFSET_CONFLICT": OffsetConflictError,
+    "SCHEMA_CHANGED": SchemaChangedError,
     "VERSION_EXPIRED": VersionExpiredError,
     "INVALID_ARGUMENT": InvalidRequestError,
 }

@@ -130,7 +130,7 @@ public final class CommitBuilder {
         return this;
     }
 
-    /** Requires that no version after {@code version} is a restore. A leader of release 0.3.0 ignores this. */
+    /** Requires that no version after {@code version} is a restore. */
     public CommitBuilder expectNoRestoreAfter(long version) {
         commit.setMaxRestoreVersion(Database.checkVersion(version));
         return this;

@@ -13,9 +13,7 @@ import io.varve.protocol.v1.SnapshotDescriptor;
 import io.varve.protocol.v1.StoredRange;
 import java.time.Instant;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -45,24 +43,12 @@ public final class Snapshot {
 
     /**
      * Returns the leader's time minus the age that {@link Database#getSnapshotByAge} got. It is empty for other snapshots,
-     * without a leader, and with a leader of release 0.3.0.
+     * and without a leader.
      */
     public Optional<Instant> getAgeTime() {
         return Optional.of(descriptor.getAgeTimeMs())
                 .filter(millis -> millis != 0)
                 .map(Instant::ofEpochMilli);
-    }
-
-    /**
-     * Returns, for a result of {@link Database#getSnapshotByAge}, the leader's times of the database's last versions that are a
-     * restore, or that renamed or dropped a column. The key 0 stands for all that are too old to be listed.
-     */
-    public NavigableMap<Long, Instant> getNameChangeTimes() {
-        NavigableMap<Long, Instant> times = new TreeMap<>();
-        descriptor
-                .getNameChangesList()
-                .forEach(change -> times.put(change.getVersion(), Instant.ofEpochMilli(change.getTimeMs())));
-        return times;
     }
 
     /** Returns the version of the last restore, if this snapshot was read as the latest one. It is 0 without a restore. */

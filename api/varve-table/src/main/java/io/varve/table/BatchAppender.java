@@ -1,7 +1,6 @@
 package io.varve.table;
 
-import static io.varve.table.NameResolver.joinResult;
-
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.varve.client.CommitBuilder;
 import io.varve.client.CommitResult;
@@ -14,9 +13,12 @@ import io.varve.client.VersionExpiredException;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -35,18 +37,19 @@ final class BatchAppender {
 
     private final Database database;
     private final String table;
+    private final ColumnBindings bindings;
+    /** It agrees with {@link #bindings}, because both change under the lock of this object. */
     private volatile @Nullable AppendTarget lastTarget;
 
-    BatchAppender(Database database, String table) {
+    BatchAppender(Database database, String table, ColumnBindings bindings) {
         this.database = database;
         this.table = table;
+        this.bindings = bindings;
     }
 
     CompletableFuture<CommitResult> appendRows(VectorSchemaRoot rows, WriteOptions options) {
-        NameResolver resolver = new NameResolver(database, CallStart.readClocks(), /* isBlocking= */ false);
-        AppendTarget rememberedTarget = lastTarget;
         Job job = options.newJob(database);
-        return job.runStepsAsync(() -> startAppend(job, rows, options, resolver, rememberedTarget));
+        return job.runStepsAsync(() -> startAppend(job, rows, options, /* isBlocking= */ false));
     }
 
     /**
@@ -54,29 +57,20 @@ final class BatchAppender {
      * thread, so that an interrupt of the caller does not abort them.
      */
     CommitResult appendWithoutCallbacks(VectorSchemaRoot rows, WriteOptions options) {
-        NameResolver resolver = new NameResolver(database, CallStart.readClocks(), /* isBlocking= */ true);
-        AppendTarget rememberedTarget = lastTarget;
         Job job = options.newJob(database);
         return joinResult(CompletableFuture.supplyAsync(
-                () -> job.runSteps(() -> joinResult(startAppend(job, rows, options, resolver, rememberedTarget))),
+                () -> job.runSteps(() -> joinResult(startAppend(job, rows, options, /* isBlocking= */ true))),
                 BLOCKING_EXECUTOR));
     }
 
     private CompletableFuture<CommitResult> startAppend(
-            Job job,
-            VectorSchemaRoot rows,
-            WriteOptions options,
-            NameResolver resolver,
-            @Nullable AppendTarget rememberedTarget) {
-        AppendTarget target =
-                rememberedTarget != null && rememberedTarget.arrowSchema().equals(rows.getSchema())
-                        ? rememberedTarget
-                        : assumeTarget(rows.getSchema());
+            Job job, VectorSchemaRoot rows, WriteOptions options, boolean isBlocking) {
+        AppendTarget remembered = lastTarget;
+        boolean isRemembered = remembered != null && remembered.arrowSchema().equals(rows.getSchema());
+        AppendTarget target = remembered != null && isRemembered ? remembered : assumeTarget(rows.getSchema());
         if (!BlockBuilder.fitsOneBlock(rows)) {
-            try (TableTransaction transaction = new TableTransaction(job)) {
-                transaction
-                        .addWriter(table, target.schema(), null, resolver.callStart())
-                        .writeImmutableRows(rows);
+            try (TableTransaction transaction = new TableTransaction(job).useBindings(table, bindings)) {
+                transaction.newAppend(table, target.schema()).writeImmutableRows(rows);
                 transaction.commit(options);
                 return CompletableFuture.completedFuture(job.getCommit().orElseThrow());
             }
@@ -87,44 +81,63 @@ final class BatchAppender {
             run = new Run(
                     job,
                     options,
-                    resolver,
+                    isBlocking,
                     target,
-                    target.equals(rememberedTarget),
                     BlockBuilder.encodeBlocks(rows, target.storedColumns(), allocator));
         }
-        // A restore can bring back the remembered metadata, although the names were others when the call began.
-        return run.sendCommit(run.newCommit().expectNoRestoreAfter(target.getBaseVersion()), target, null);
+        if (isRemembered) {
+            return run.retryOnConflict(run.sendCommit(target, null));
+        }
+        return bindings.mayHaveOriginalNames(target.schema().columns())
+                ? run.retryOnConflict(run.sendCommit(target, null).thenCompose(run::confirmAssumption))
+                : run.commitToLatestTable();
     }
 
     /** At first it assumes that the table has exactly the columns of the rows. */
-    private AppendTarget assumeTarget(Schema arrowSchema) {
+    private static AppendTarget assumeTarget(Schema arrowSchema) {
         TableSchema schema = ArrowRows.inferSchema(arrowSchema, ArrowRows.NO_DICTIONARIES);
         BlockWriter.checkFields(schema, arrowSchema.getFields());
-        AppendTarget target = AppendTarget.ofNewTable(arrowSchema, schema);
+        return AppendTarget.ofNewTable(arrowSchema, schema);
+    }
+
+    /** Returns the target of the rows of {@code earlier} in {@code latest}, which is empty if the table is absent. */
+    private synchronized AppendTarget bindTarget(AppendTarget earlier, Optional<TableSnapshot> latest) {
+        List<Column> columns = earlier.schema().columns();
+        AppendTarget target;
+        if (latest.isPresent()) {
+            target = earlier.withTable(bindings.bindNames(columns, latest.get()));
+        } else {
+            bindings.bindOriginalNames(columns);
+            target = AppendTarget.ofNewTable(earlier.arrowSchema(), earlier.schema());
+        }
         lastTarget = target;
         return target;
     }
 
+    private static <T> T joinResult(CompletableFuture<T> result) {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Futures.unwrapCause(e));
+            throw e;
+        }
+    }
+
+    /** {@code table} is empty if {@code snapshot} lacks it. */
+    private record LatestTable(Snapshot snapshot, Optional<TableSnapshot> table) {}
+
     private final class Run {
         private final Job job;
         private final WriteOptions options;
-        private final NameResolver resolver;
+        private final boolean isBlocking;
         private final AppendTarget firstTarget;
-        private final boolean isRemembered;
         private final List<EncodedBlock> blocks;
 
-        Run(
-                Job job,
-                WriteOptions options,
-                NameResolver resolver,
-                AppendTarget firstTarget,
-                boolean isRemembered,
-                List<EncodedBlock> blocks) {
+        Run(Job job, WriteOptions options, boolean isBlocking, AppendTarget firstTarget, List<EncodedBlock> blocks) {
             this.job = job;
             this.options = options;
-            this.resolver = resolver;
+            this.isBlocking = isBlocking;
             this.firstTarget = firstTarget;
-            this.isRemembered = isRemembered;
             this.blocks = blocks;
             List<String> arguments = TableWriter.listArguments("append", table, firstTarget.schema());
             if (job.isRepeatable()) {
@@ -134,13 +147,9 @@ final class BatchAppender {
             job.enableConflictRetries();
         }
 
-        CommitBuilder newCommit() {
-            return options.applyTo(job.getDatabase().newCommit());
-        }
-
         /** Creates the table if {@code snapshotWithoutTable} is not null. */
-        CompletableFuture<CommitResult> sendCommit(
-                CommitBuilder commit, AppendTarget target, @Nullable Snapshot snapshotWithoutTable) {
+        CompletableFuture<CommitResult> sendCommit(AppendTarget target, @Nullable Snapshot snapshotWithoutTable) {
+            CommitBuilder commit = options.applyTo(job.getDatabase().newCommit());
             if (snapshotWithoutTable == null) {
                 commit.expectTableMetadata(table, target.metadata());
             } else {
@@ -153,49 +162,53 @@ final class BatchAppender {
                         : block.renameColumns(target.storedColumns());
                 commit.addBlock(table, stored.content, stored.metadata, BlockSections::compressContent);
             }
-            return resolver.startCall(commit::commit, commit::commitAsync)
-                    .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof VersionConflictException
-                            ? retryCommit()
-                            : CompletableFuture.failedFuture(error));
+            return startCall(commit::commit, commit::commitAsync);
         }
 
-        private CompletableFuture<CommitResult> retryCommit() {
-            return resolver.<Snapshot>startCall(database::getSnapshot, database::getSnapshotAsync)
-                    .thenCompose(this::retryCommit);
+        CompletableFuture<CommitResult> retryOnConflict(CompletableFuture<CommitResult> attempt) {
+            return attempt.exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof VersionConflictException
+                    ? commitToLatestTable()
+                    : CompletableFuture.failedFuture(error));
         }
 
-        private CompletableFuture<CommitResult> retryCommit(Snapshot snapshot) {
-            return resolver.readTable(snapshot, table)
-                    .handle((latest, error) -> {
-                        if (error == null) {
-                            return selectTarget(latest).thenCompose(target -> sendCommit(newCommit(), target, null));
-                        }
-                        if (Futures.unwrapCause(error) instanceof NotFoundException absence
-                                && absence.getCode() == FailureCode.TABLE_NOT_FOUND) {
-                            return sendCommit(newCommit(), rememberTarget(null), snapshot);
-                        }
-                        return Futures.unwrapCause(error) instanceof VersionExpiredException
-                                ? retryCommit()
-                                : CompletableFuture.<CommitResult>failedFuture(error);
-                    })
-                    .thenCompose(result -> result);
+        CompletableFuture<CommitResult> commitToLatestTable() {
+            return readLatestTable()
+                    .thenCompose(latest -> retryOnConflict(sendCommit(
+                            bindTarget(firstTarget, latest.table), latest.table.isEmpty() ? latest.snapshot : null)));
         }
 
-        private CompletableFuture<AppendTarget> selectTarget(TableSnapshot latest) {
-            // After a followed rename or a refusal, later calls must use the new names.
-            return resolver.followColumns(firstTarget, isRemembered, latest)
-                    .whenComplete((followed, error) -> {
-                        if (error != null || followed.isPresent()) {
-                            lastTarget = null;
-                        }
-                    })
-                    .thenApply(followed -> followed.orElseGet(() -> rememberTarget(latest)));
+        /** Binds the names of an append that committed without a read of the table. */
+        CompletableFuture<CommitResult> confirmAssumption(CommitResult commit) {
+            if (!commit.replayed() || !job.isRepeatable()) {
+                bindTarget(firstTarget, Optional.empty());
+            } else if (!bindings.areBound(firstTarget.schema().columns())) {
+                // The leader did not compare the metadata. The rows are committed, so no failure of this read fails the
+                // call.
+                return readLatestTable()
+                        .thenAccept(latest -> bindTarget(firstTarget, latest.table))
+                        .handle((ignored, error) -> commit);
+            }
+            return CompletableFuture.completedFuture(commit);
         }
 
-        private AppendTarget rememberTarget(@Nullable TableSnapshot latest) {
-            AppendTarget target = firstTarget.resolveNames(latest);
-            lastTarget = target;
-            return target;
+        private CompletableFuture<LatestTable> readLatestTable() {
+            return this.<Snapshot>startCall(database::getSnapshot, database::getSnapshotAsync)
+                    .thenCompose(snapshot -> startCall(
+                                    () -> snapshot.getTable(table), () -> snapshot.getTableAsync(table))
+                            .thenApply(
+                                    info -> new LatestTable(snapshot, Optional.of(new TableSnapshot(snapshot, info))))
+                            .exceptionallyCompose(error -> handleReadError(snapshot, Futures.unwrapCause(error))));
+        }
+
+        private CompletableFuture<LatestTable> handleReadError(Snapshot snapshot, Throwable error) {
+            if (error instanceof NotFoundException absence && absence.getCode() == FailureCode.TABLE_NOT_FOUND) {
+                return CompletableFuture.completedFuture(new LatestTable(snapshot, Optional.empty()));
+            }
+            return error instanceof VersionExpiredException ? readLatestTable() : CompletableFuture.failedFuture(error);
+        }
+
+        private <T> CompletableFuture<T> startCall(Supplier<T> blockingCall, Supplier<CompletableFuture<T>> asyncCall) {
+            return isBlocking ? CompletableFuture.supplyAsync(blockingCall, Runnable::run) : asyncCall.get();
         }
     }
 }

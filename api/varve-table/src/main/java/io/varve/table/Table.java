@@ -16,18 +16,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Changes one typed table. It is thread-safe and holds no resources. {@link TableSnapshot} reads it. Each change is one
  * {@link Job}, and has its outcomes.
+ *
+ * <p>The handle binds a column name to its column when it first writes or selects rows by that name. Its later calls follow a rename of
+ * that column. If another column takes the name, they throw {@link SchemaChangedException}, and only a new handle can use the name.
  */
 public final class Table {
     public static final int MAX_MERGED_BLOCKS = 10_000;
 
     private final Database database;
     private final String name;
+    private final ColumnBindings bindings = new ColumnBindings();
     private final BatchAppender batchAppender;
 
     public Table(Database database, String name) {
         this.database = database;
         this.name = name;
-        batchAppender = new BatchAppender(database, name);
+        batchAppender = new BatchAppender(database, name, bindings);
     }
 
     /** Creates the table with no rows, or throws {@link TableException} if it exists. */
@@ -112,24 +116,21 @@ public final class Table {
     /** Like {@link #newAppender(TableSchema, String)}, with a {@code requestId} that the caller saved. */
     public TableAppender newAppender(
             TableSchema schema, @Nullable String idempotencyKey, @Nullable RequestId requestId) {
-        CallStart callStart = CallStart.readClocks();
-        TableTransaction transaction = TableTransaction.begin(database, idempotencyKey, requestId);
-        return new TableAppender(transaction, transaction.addWriter(name, schema, null, callStart));
+        TableTransaction transaction = beginTransaction(database.newJob(idempotencyKey, requestId));
+        return new TableAppender(transaction, transaction.newAppend(name, schema));
     }
 
     /** Like {@link #newAppender(TableSchema, String)}, for an {@linkplain TableTransaction#newUpsert upsert}. */
     public TableAppender newUpserter(TableSchema schema, List<String> keyColumns, @Nullable String idempotencyKey) {
-        CallStart callStart = CallStart.readClocks();
-        TableTransaction transaction = TableTransaction.begin(database, idempotencyKey);
-        return new TableAppender(transaction, transaction.addWriter(name, schema, keyColumns, callStart));
+        TableTransaction transaction = beginTransaction(database.newJob(idempotencyKey, null));
+        return new TableAppender(transaction, transaction.newUpsert(name, schema, keyColumns));
     }
 
     /** Like {@link #newAppender(TableSchema, String)}, but the commit also deletes the rows that {@code filter} selects. */
     public TableAppender newReplacer(TableSchema schema, RowFilter filter, @Nullable String idempotencyKey) {
-        CallStart callStart = CallStart.readClocks();
-        TableTransaction transaction = TableTransaction.begin(database, idempotencyKey);
+        TableTransaction transaction = beginTransaction(database.newJob(idempotencyKey, null));
         transaction.deleteRows(name, filter);
-        return new TableAppender(transaction, transaction.addWriter(name, schema, null, callStart));
+        return new TableAppender(transaction, transaction.newAppend(name, schema));
     }
 
     /**
@@ -142,7 +143,7 @@ public final class Table {
      */
     public RewriteResult deleteRows(
             TableSchema schema, List<ColumnRange> ranges, Function<RowBlock, BitSet> matcher, WriteOptions options) {
-        try (TableTransaction transaction = new TableTransaction(options.newJob(database))) {
+        try (TableTransaction transaction = beginTransaction(options.newJob(database))) {
             transaction.deleteRows(name, new RowFilter("", schema, ranges, matcher));
             return transaction.commit(options);
         }
@@ -159,6 +160,10 @@ public final class Table {
             transaction.compactTables(tables);
             return transaction.commit(options);
         }
+    }
+
+    private TableTransaction beginTransaction(Job job) {
+        return new TableTransaction(job).useBindings(name, bindings);
     }
 
     private CommitResult changeSchema(

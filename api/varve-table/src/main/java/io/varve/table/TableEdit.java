@@ -27,6 +27,8 @@ final class TableEdit {
     private final PendingBlocks blocks;
     private final List<TableWriter> writers = new ArrayList<>();
     private final List<RowFilter> filters = new ArrayList<>();
+    private final List<Column> usedColumns = new ArrayList<>();
+    private ColumnBindings bindings = new ColumnBindings();
     private @Nullable UpsertKeys keys;
     private boolean isCompacted;
     private boolean removesDroppedColumns;
@@ -89,6 +91,16 @@ final class TableEdit {
     void addFilter(RowFilter filter) {
         checkUnwritten();
         filters.add(filter);
+        addUsedColumns(filter.schema());
+    }
+
+    void setBindings(ColumnBindings bindings) {
+        this.bindings = bindings;
+    }
+
+    /** Declares columns whose names the first base must bind. */
+    void addUsedColumns(TableSchema schema) {
+        usedColumns.addAll(schema.columns());
     }
 
     void addWriter(TableWriter writer) {
@@ -127,7 +139,11 @@ final class TableEdit {
         base = previous == null && mayCreate
                 ? TableSnapshot.find(snapshot, name).orElse(null)
                 : TableSnapshot.open(snapshot, name);
-        if (previous != null && base != null) {
+        if (base == null) {
+            bindings.bindOriginalNames(usedColumns);
+        } else if (previous == null) {
+            base = bindings.bindNames(usedColumns, base);
+        } else {
             TableSnapshot latest = base;
             TableSnapshot renamed = latest.withNamesOf(previous);
             if (renamed.getSchema().equals(latest.getSchema())
@@ -142,13 +158,6 @@ final class TableEdit {
                                     .formatted(name));
                 }
             }
-        }
-    }
-
-    /** Gives the columns of {@code schema} the names that they had at {@code callStart}, before the first base was read. */
-    void revertRenames(TableSchema schema, CallStart callStart) {
-        if (base != null && !base.hasOriginalNames()) {
-            base = new NameResolver(database, callStart, /* isBlocking= */ true).revertRenames(schema, base);
         }
     }
 

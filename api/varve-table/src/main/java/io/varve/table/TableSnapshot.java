@@ -1,7 +1,6 @@
 package io.varve.table;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import io.varve.client.BlockInfo;
 import io.varve.client.NotFoundException;
 import io.varve.client.Snapshot;
@@ -9,7 +8,6 @@ import io.varve.client.TableInfo;
 import io.varve.protocol.BufferPool;
 import io.varve.protocol.v1.FailureCode;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -101,10 +99,8 @@ public final class TableSnapshot {
         return new TableSnapshot(snapshot, info, schema.withNamesOf(earlier.schema));
     }
 
-    /** Returns this version with the names of {@code written} for the columns that have {@code storedColumns}. */
-    TableSnapshot withNames(TableSchema written, List<Column> storedColumns) {
-        Map<Column, String> names = new HashMap<>();
-        Streams.forEachPair(storedColumns.stream(), written.columns().stream().map(Column::name), names::put);
+    /** Returns this version with other {@code names} for the columns that have those stored columns. */
+    TableSnapshot withNames(Map<Column, String> names) {
         return new TableSnapshot(snapshot, info, schema.withNames(names));
     }
 
@@ -182,9 +178,9 @@ public final class TableSnapshot {
                 .formatted(getName(), column.name(), column.type()));
     }
 
-    /** Returns whether each name has always denoted its present column. This must be the latest version. */
-    boolean hasOriginalNames() {
-        return schema.hasOriginalColumns() && snapshot.getRestoreVersion() == 0;
+    /** Returns the version of the database's last restore. This must be the latest version. */
+    long getRestoreVersion() {
+        return snapshot.getRestoreVersion();
     }
 
     boolean continuesFrom(TableSnapshot earlier) {

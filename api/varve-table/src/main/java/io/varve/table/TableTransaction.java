@@ -80,7 +80,7 @@ public final class TableTransaction implements AutoCloseable {
 
     /** Starts an append of rows that have {@code schema}: any of the table's columns. It creates an absent table. */
     public TableWriter newAppend(String table, TableSchema schema) {
-        return addWriter(table, schema, null, CallStart.readClocks());
+        return addWriter(table, schema, null);
     }
 
     /**
@@ -88,7 +88,7 @@ public final class TableTransaction implements AutoCloseable {
      * repeated or has a null fails the transaction, as does a replaced row with a value in a column that {@code schema} lacks.
      */
     public TableWriter newUpsert(String table, TableSchema schema, List<String> keyColumns) {
-        return addWriter(table, schema, keyColumns, CallStart.readClocks());
+        return addWriter(table, schema, keyColumns);
     }
 
     /**
@@ -119,6 +119,12 @@ public final class TableTransaction implements AutoCloseable {
         isOpen = false;
         blocks.close();
         edits.values().forEach(TableEdit::close);
+    }
+
+    /** Makes the column names of the operations on {@code table} denote the columns that a {@link Table} handle has bound. */
+    TableTransaction useBindings(String table, ColumnBindings bindings) {
+        getEdit(table).setBindings(bindings);
+        return this;
     }
 
     /** Merges the small blocks of {@code tables}, which must have no other operation. */
@@ -167,24 +173,20 @@ public final class TableTransaction implements AutoCloseable {
     }
 
     /** {@code keyColumns} is null for an append. */
-    TableWriter addWriter(String table, TableSchema schema, @Nullable List<String> keyColumns, CallStart callStart) {
+    private TableWriter addWriter(String table, TableSchema schema, @Nullable List<String> keyColumns) {
         return runStep(() -> {
             TableEdit edit = getEdit(table);
             if (keyColumns != null) {
                 edit.checkUnwritten();
             }
             if (!isCommitted) {
-                Snapshot earlierSnapshot = snapshot;
-                boolean isFirstRead = edit.getBase() == null;
+                edit.addUsedColumns(schema);
                 retrySteps(
                         () -> {
                             edit.readBase(getSnapshot(), /* mayCreate= */ true);
                             return edit;
                         },
                         /* retriesExpiry= */ true);
-                if (isFirstRead && !getSnapshot().equals(earlierSnapshot)) {
-                    edit.revertRenames(schema, callStart);
-                }
             }
             TableWriter writer = new TableWriter(this, edit, schema, keyColumns);
             edit.addWriter(writer);

@@ -80,13 +80,6 @@ public final class TableValidator {
         });
     }
 
-    /** Returns whether each column name of {@code previous} denotes the same column in this schema. */
-    public boolean keepsNames(TableValidator previous) {
-        return previous.schema.storedColumns().entrySet().stream()
-                .allMatch(column -> schema.getStoredColumns(column.getKey())
-                        .contains(column.getValue().get(0)));
-    }
-
     /** Checks a block that a commit adds, which may have only the table's columns. */
     public void checkNewBlock(byte[] content, int size, ByteString blockMetadata) {
         checkBlock(ArrowBlock.parseContent(content, size), blockMetadata, field -> {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.varve.client.AlreadyCommittedException;
 import io.varve.client.CommitResult;
@@ -24,13 +23,11 @@ import io.varve.protocol.v1.Request;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.storage.memory.MemoryObjectStore;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.arrow.memory.BufferAllocator;
@@ -117,13 +114,15 @@ class BatchAppendTest {
     }
 
     @Test
-    void followsRenamedColumns() {
+    void newHandleUsesColumnThatTookAName() {
         appendValue(table, "a", "1", WriteOptions.DEFAULT);
         table.renameColumn("a", "b", WriteOptions.DEFAULT);
         table.addColumn(new Column("a", ColumnType.VARCHAR), WriteOptions.DEFAULT);
-        appendValue(table, "a", "2", KEYED);
+        assertThatThrownBy(() -> appendValue(table, "a", "2", KEYED)).isInstanceOf(SchemaChangedException.class);
+        Table reopened = new Table(database, "t");
+        appendValue(reopened, "a", "2", KEYED);
         operations.clear();
-        appendValue(table, "a", "3", WriteOptions.DEFAULT);
+        appendValue(reopened, "a", "3", WriteOptions.DEFAULT);
 
         assertThat(operations).containsExactly(Request.OperationCase.COMMIT);
         assertThat(readColumn("a")).containsExactly("null", "2", "3");
@@ -131,19 +130,16 @@ class BatchAppendTest {
     }
 
     @Test
-    void followsRenameWithinLatencyOfItsReads() {
+    void followsRenameWhileItsCommitIsInTransit() {
         appendValue(table, "a", "1", WriteOptions.DEFAULT);
         CompletableFuture<Void> rename = new CompletableFuture<>();
-        beforeRequest = request -> request.hasCommit()
-                        && request.getCommit().getChanges(0).getAddedBlocksCount() > 0
-                ? rename
-                : new CompletableFuture<>()
-                        .completeOnTimeout(true, request.getGetSnapshot().getAsOfAgeMs(), TimeUnit.MILLISECONDS);
+        beforeRequest = request ->
+                request.hasCommit() && request.getCommit().getChanges(0).getAddedBlocksCount() > 0
+                        ? rename
+                        : CompletableFuture.allOf();
 
         try (VectorSchemaRoot rows = createRows("a", "2")) {
             CompletableFuture<?> append = table.appendAsync(rows, WriteOptions.DEFAULT);
-            // Commit times have milliseconds.
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
             table.renameColumn("a", "b", WriteOptions.DEFAULT);
             rename.complete(null);
             append.join();

@@ -3,17 +3,16 @@ package io.varve.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Lists;
+import io.varve.client.CommitResult;
 import io.varve.client.ExpiryRule;
-import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
-import io.varve.protocol.v1.SnapshotDescriptor;
-import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
@@ -22,246 +21,217 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Changes column names while the first request of a write is in transit. */
+/** A table handle binds its column names, so their changes have one effect whether they precede a write or overlap it. */
 @Tag("slow")
 class NameSwapTest extends TransactionTestBase {
+    enum Write {
+        SMALL_APPEND,
+        ASYNC_APPEND,
+        LARGE_APPEND,
+        APPENDER,
+        UPSERTER,
+        REPLACER
+    }
+
+    enum Timing {
+        BEFORE_CALL,
+        DURING_FIRST_REQUEST
+    }
+
+    /** After each, the name "id" denotes another column. */
+    enum Change {
+        SWAP,
+        THREE_SWAPS,
+        SWAP_AND_EXPIRY,
+        RENAME_AND_ADDITION,
+        DROP_AND_ADDITION
+    }
+
     private static final int LARGE_ROW_COUNT = 300_000;
+    private static final Row ROW = new Row(1, 2);
 
-    private volatile CompletableFuture<Boolean> requestArrival = new CompletableFuture<>();
+    private final AtomicReference<Runnable> beforeNextRequest = new AtomicReference<>();
+    private final AtomicReference<Runnable> beforeNextReceipt = new AtomicReference<>();
     private volatile CompletableFuture<Void> pendingChanges = CompletableFuture.allOf();
-    private volatile long clientSkewMillis;
-    private volatile boolean delaysAgeReads;
-    /** Simulates a leader of release 0.3.0. */
-    private volatile boolean ignoresAge;
-
-    private volatile long leaderStepMillis;
-    private volatile boolean hasOtherLeader;
     private Table table;
     private Table writer;
 
     @BeforeEach
     void createTable() {
+        beforeNextRequest.set(null);
         pendingChanges = CompletableFuture.allOf();
-        clientSkewMillis = 0;
-        delaysAgeReads = false;
-        ignoresAge = false;
-        leaderStepMillis = 0;
-        hasOtherLeader = false;
         table = new Table(database, "t");
         writer = new Table(observedDatabase, "t");
         table.create(SCHEMA, WriteOptions.DEFAULT);
     }
 
-    @Test
-    void refusesLargeAppendDuringSwap() {
-        runDuringNextRequest(this::swapColumns);
-        assertRefused(() -> appendRows(LARGE_ROW_COUNT));
+    static Stream<Arguments> listWritesAndTimings() {
+        return combineValues(Write.values(), Timing.values());
+    }
+
+    static Stream<Arguments> listWritesTimingsAndChanges() {
+        return combineValues(Write.values(), Timing.values(), Change.values());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"appender", "upserter", "replacer"})
-    void refusesAppenderThatOpensDuringSwap(String kind) {
-        runDuringNextRequest(this::swapColumns);
-        assertRefused(() -> openAppender(kind).close());
-    }
+    @MethodSource("listWritesTimingsAndChanges")
+    void refusesNameThatAnotherColumnTookUntilTableIsOpenedAgain(Write write, Timing timing, Change change) {
+        writeRows(Write.SMALL_APPEND);
+        runChanges(timing, () -> applyChange(change));
 
-    @Test
-    void refusesTransactionThatOpensWriterDuringSwap() {
-        runDuringNextRequest(this::swapColumns);
-        assertRefused(() -> upsertRows(observedDatabase, List.of(new Row(1, 2))));
+        assertRefused(() -> writeRows(write));
+        assertRefused(() -> writeRows(write));
+        writer = new Table(observedDatabase, "t");
+        writeRows(Write.SMALL_APPEND);
+        assertThat(countRows()).isEqualTo(2);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"appender", "upserter", "replacer"})
-    void appenderFollowsRenameBeforeItsFirstRead(String kind) {
-        appendRows(1);
-        runDuringNextRequest(() -> table.renameColumn("id", "key", WriteOptions.DEFAULT));
+    @EnumSource
+    void everyKindOfWriteBindsItsNames(Write write) {
+        writeRows(write);
+        swapColumns();
 
-        try (TableAppender appender = openAppender(kind);
-                BufferAllocator allocator = new RootAllocator();
-                VectorSchemaRoot rows = createRows(1, allocator)) {
-            appender.appendRows(rows);
-            appender.commit(WriteOptions.DEFAULT);
-        }
+        assertRefused(() -> writeRows(Write.SMALL_APPEND));
+        assertRefused(() -> writer.deleteRows(SCHEMA, List.of(), block -> new BitSet(), WriteOptions.DEFAULT));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWritesAndTimings")
+    void followsTwoRenamesAndExpiry(Write write, Timing timing) {
+        writeRows(Write.SMALL_APPEND);
+        runChanges(timing, () -> {
+            table.renameColumn("id", "key", WriteOptions.DEFAULT);
+            table.renameColumn("value", "amount", WriteOptions.DEFAULT);
+            expireVersions();
+        });
+        writeRows(write);
 
         table.renameColumn("key", "id", WriteOptions.DEFAULT);
-        assertThat(readRows()).containsOnly(new Row(1, 2)).hasSize(kind.equals("appender") ? 2 : 1);
-    }
-
-    @Test
-    void refusesAppendDuringSwapBackToRememberedNames() {
-        appendRows(1);
-        swapColumns();
-        runDuringNextRequest(this::swapColumns);
-        assertRefused(() -> appendRows(1));
+        table.renameColumn("amount", "value", WriteOptions.DEFAULT);
+        assertThat(readRows().stream().distinct()).containsExactly(ROW);
+        assertThat(countRows())
+                .isEqualTo(
+                        switch (write) {
+                            case UPSERTER, REPLACER -> 1;
+                            case LARGE_APPEND -> 1 + LARGE_ROW_COUNT;
+                            default -> 2;
+                        });
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {-60_000, 60_000})
-    void refusesAppendWithWrongClockOnSlowLink(long skewMillis) {
-        clientSkewMillis = skewMillis;
-        delaysAgeReads = true;
-        runDuringNextRequest(this::swapColumns);
-        assertRefused(() -> appendRows(1));
-    }
-
-    @Test
-    void refusesAppendDuringSwapIfLeaderIgnoresAge() {
-        ignoresAge = true;
-        runDuringNextRequest(this::swapColumns);
-        assertRefused(() -> appendRows(1));
-    }
-
-    @Test
-    void expiryAloneFailsNoFirstAppendAfterSwap() {
+    @MethodSource("listWritesAndTimings")
+    void writesBoundColumnsAfterSwapBackOrRestore(Write write, Timing timing) {
+        writeRows(Write.SMALL_APPEND);
+        long version = database.getSnapshot().getVersion();
         swapColumns();
-        runDuringNextRequest(() -> {
-            database.newCommit().createTableIfAbsent("other").commit();
-            database.expireVersions(ExpiryRule.keepVersions(1));
+        runChanges(timing, () -> database.newRestore(version).commit());
+        writeRows(write);
+        swapColumns();
+        runChanges(timing, () -> applyChange(Change.SWAP_AND_EXPIRY));
+        writeRows(write);
+
+        assertThat(readRows().stream().distinct()).containsExactly(ROW);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWritesAndTimings")
+    void refusesRestoreOfOriginalNamesAfterBindingSwappedOnes(Write write, Timing timing) {
+        long version = database.getSnapshot().getVersion();
+        swapColumns();
+        writeRows(Write.SMALL_APPEND);
+        runChanges(timing, () -> database.newRestore(version).commit());
+
+        assertThatThrownBy(() -> writeRows(write)).isInstanceOf(SchemaChangedException.class);
+        assertThat(countRows()).isZero();
+    }
+
+    /** The call takes effect after the swap, like one that began a moment later. */
+    @ParameterizedTest
+    @MethodSource("listWritesAndTimings")
+    void firstWriteBindsTheNamesThatItFinds(Write write, Timing timing) {
+        runChanges(timing, () -> applyChange(Change.SWAP_AND_EXPIRY));
+        writeRows(write);
+        assertThat(readRows().stream().distinct()).containsExactly(ROW);
+
+        swapColumns();
+        assertRefused(() -> writeRows(write));
+    }
+
+    @Test
+    void replayedFirstAppendBindsThePresentNames() {
+        WriteOptions keyed = WriteOptions.DEFAULT.withIdempotencyKey("job");
+        appendRows(1, keyed);
+        swapColumns();
+        writer = new Table(observedDatabase, "t");
+        assertThat(appendRows(1, keyed).replayed()).isTrue();
+
+        swapColumns();
+        assertRefused(() -> writeRows(Write.SMALL_APPEND));
+        swapColumns();
+        writeRows(Write.SMALL_APPEND);
+        assertThat(readRows()).containsExactly(new Row(2, 1), ROW);
+    }
+
+    @Test
+    void refusesAppendAfterOverlappingFirstAppendsUsedDifferentColumns() {
+        beforeNextReceipt.set(() -> {
+            swapColumns();
+            writeRows(Write.SMALL_APPEND);
         });
-        appendRows(1);
-        assertThat(readRows()).containsExactly(new Row(1, 2));
-    }
+        writeRows(Write.SMALL_APPEND);
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, LARGE_ROW_COUNT})
-    void appendAfterSwapUsesNewNames(int rowCount) {
-        swapColumns();
-        appendRows(rowCount);
-        assertThat(readRows().stream().distinct()).containsExactly(new Row(1, 2));
+        assertRefused(() -> writeRows(Write.SMALL_APPEND));
     }
 
     @Test
-    void refusesAppendDuringRestoreOfRememberedSchema() {
-        appendRows(1);
-        long version = database.getSnapshot().getVersion();
-        swapColumns();
-        runDuringNextRequest(() -> database.newRestore(version).commit());
-        assertRefused(() -> appendRows(1));
+    void followsNoRenameIntoNewTable() {
+        table.renameColumn("id", "key", WriteOptions.DEFAULT);
+        TableSchema written = TableSchema.of(new Column("key", ColumnType.BIGINT));
+        writer.newAppender(written, null).close();
+        table.drop(WriteOptions.DEFAULT);
+        table.create(SCHEMA, WriteOptions.DEFAULT);
+
+        assertThatThrownBy(() -> writer.newAppender(written, null)).hasMessageContaining("no column 'key'");
     }
 
     @Test
-    void refusesFirstAppendDuringSwapAndExpiry() {
-        runDuringNextRequest(this::swapColumnsAndExpire);
-        assertRefused(() -> appendRows(1));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, LARGE_ROW_COUNT})
-    void refusesFirstAppendDuringRestoreOfOriginalSchema(int rowCount) {
+    void refusesRestoreOfColumnWhoseNameWasTaken() {
         long version = database.getSnapshot().getVersion();
-        swapColumns();
-        runDuringNextRequest(() -> database.newRestore(version).commit());
-        assertRefused(() -> appendRows(rowCount));
-    }
-
-    @Test
-    void restoreBeforeAppendCostsOneConflict() {
-        long version = database.getSnapshot().getVersion();
-        swapColumns();
+        applyChange(Change.RENAME_AND_ADDITION);
+        writeRows(Write.SMALL_APPEND);
         database.newRestore(version).commit();
-        appendRows(1);
+
+        assertRefused(() -> writeRows(Write.SMALL_APPEND));
+    }
+
+    @Test
+    void createsDroppedTableAgain() {
+        swapColumns();
+        writeRows(Write.SMALL_APPEND);
+        table.drop(WriteOptions.DEFAULT);
+        writeRows(Write.SMALL_APPEND);
+        writeRows(Write.APPENDER);
+
+        assertThat(readRows()).containsExactly(ROW, ROW);
+    }
+
+    @Test
+    void appendAfterFollowedRenameTakesOneRequest() {
+        writeRows(Write.SMALL_APPEND);
+        table.renameColumn("id", "key", WriteOptions.DEFAULT);
+        writeRows(Write.SMALL_APPEND);
         observedRequests.clear();
 
-        appendRows(1);
+        writeRows(Write.SMALL_APPEND);
 
         assertThat(observedRequests)
                 .filteredOn(request -> !request.hasGetClusterStatus())
                 .hasSize(1);
-        assertThat(readRows()).containsExactly(new Row(1, 2), new Row(1, 2));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, LARGE_ROW_COUNT})
-    void refusesAppendDuringSwapBackAndExpiry(int rowCount) {
-        appendRows(1);
-        swapColumns();
-        runDuringNextRequest(this::swapColumnsAndExpire);
-        assertThatThrownBy(() -> appendRows(rowCount))
-                .isInstanceOf(TableException.class)
-                .hasMessageContaining("the version at its start has expired");
-
-        appendRows(1);
-        assertThat(readRows()).containsExactly(new Row(1, 2), new Row(1, 2));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void refusesAppendDuringSwapsAndStepOfLeaderClock(int swapCount) {
-        runDuringNextRequest(() -> {
-            IntStream.range(0, swapCount).forEach(index -> swapColumns());
-            leaderStepMillis = 60_000;
-        });
-        assertRefused(() -> appendRows(1));
-    }
-
-    @Test
-    @ExpectedToFail(value = "No monotonic clock spans two leaders", withExceptions = AssertionError.class)
-    void refusesAppendDuringSwapAndFailoverToClockThatIsAhead() {
-        runDuringNextRequest(() -> {
-            swapColumns();
-            leaderStepMillis = 60_000;
-            hasOtherLeader = true;
-        });
-        assertRefused(() -> appendRows(1));
-    }
-
-    @Test
-    @ExpectedToFail(value = "Only the client's clock dates the call", withExceptions = AssertionError.class)
-    void refusesAppendDuringSwapIfLeaderIgnoresAgeAndClockIsAhead() {
-        ignoresAge = true;
-        clientSkewMillis = 60_000;
-        runDuringNextRequest(this::swapColumns);
-        assertRefused(() -> appendRows(1));
-    }
-
-    @Test
-    @ExpectedToFail(value = "Such a leader records no name change", withExceptions = AssertionError.class)
-    void refusesFirstAppendDuringSwapAndExpiryIfLeaderIgnoresAge() {
-        ignoresAge = true;
-        runDuringNextRequest(this::swapColumnsAndExpire);
-        assertRefused(() -> appendRows(1));
-    }
-
-    @Test
-    @ExpectedToFail(value = "Such a leader ignores max_restore_version", withExceptions = AssertionError.class)
-    void refusesAppendDuringRestoreIfLeaderIgnoresAge() {
-        ignoresAge = true;
-        refusesAppendDuringRestoreOfRememberedSchema();
-    }
-
-    @Test
-    @ExpectedToFail(value = "The swap may have come after the start", withExceptions = TableException.class)
-    void appendAfterSwapUsesNewNamesIfLeaderIgnoresAgeAndClockIsBehind() {
-        ignoresAge = true;
-        clientSkewMillis = -600_000;
-        appendAfterSwapUsesNewNames(1);
-    }
-
-    @Test
-    @ExpectedToFail(value = "No version has the names of the call's start", withExceptions = TableException.class)
-    void appendFollowsTwoRenamesAndExpiry() {
-        appendRows(1);
-        runDuringNextRequest(() -> {
-            table.renameColumn("id", "key", WriteOptions.DEFAULT);
-            table.renameColumn("value", "amount", WriteOptions.DEFAULT);
-            database.expireVersions(ExpiryRule.keepVersions(1));
-        });
-        appendRows(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The client cannot prove which names its caller meant",
-            withExceptions = TableException.class)
-    void appendDuringSwapUsesNamesOfItsStart() {
-        runDuringNextRequest(this::swapColumns);
-        appendRows(1);
-        swapColumns();
-        assertThat(readRows()).containsExactly(new Row(1, 2));
     }
 
     @Override
@@ -269,59 +239,54 @@ class NameSwapTest extends TransactionTestBase {
         if (!request.getDatabase().equals(database.getName())) {
             return super.sendRequest(request);
         }
-        requestArrival.complete(true);
-        long delayMillis = delaysAgeReads ? request.getGetSnapshot().getAsOfAgeMs() : 0;
-        return pendingChanges
-                .thenComposeAsync(
-                        unused -> super.sendRequest(convertSelector(request)),
-                        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run))
-                .thenApply(response -> shiftLeaderTimes(request, response));
+        Runnable changes = beforeNextRequest.getAndSet(null);
+        if (changes != null) {
+            pendingChanges = runOnNewThread(changes);
+        }
+        return pendingChanges.thenCompose(unused -> super.sendRequest(request)).thenCompose(response -> {
+            Runnable action = response.hasReceipt() ? beforeNextReceipt.getAndSet(null) : null;
+            return (action == null ? CompletableFuture.allOf() : runOnNewThread(action)).thenApply(unused -> response);
+        });
     }
 
-    private Request convertSelector(Request request) {
-        GetSnapshot selector = request.getGetSnapshot();
-        Request.Builder converted = request.toBuilder();
-        if (selector.hasAsOfTimeMs()) {
-            converted.getGetSnapshotBuilder().setAsOfTimeMs(selector.getAsOfTimeMs() + clientSkewMillis);
-        } else if (selector.hasAsOfAgeMs() && ignoresAge) {
-            converted.getGetSnapshotBuilder().clearSelector();
-        } else if (selector.hasAsOfAgeMs() && leaderStepMillis != 0) {
-            // Every commit now looks older than the call.
-            converted.getGetSnapshotBuilder().setAsOfAgeMs(0);
-        } else if (request.hasCommit() && ignoresAge) {
-            converted.getCommitBuilder().clearMaxRestoreVersion();
-        }
-        return converted.build();
+    private static CompletableFuture<Void> runOnNewThread(Runnable action) {
+        return CompletableFuture.runAsync(action, task -> new Thread(task).start());
     }
 
-    private Response shiftLeaderTimes(Request request, Response response) {
-        if (!response.hasSnapshot()) {
-            return response;
-        }
-        SnapshotDescriptor.Builder snapshot = response.getSnapshot().toBuilder();
-        snapshot.setCommitTimeMs(snapshot.getCommitTimeMs() - clientSkewMillis);
-        if (snapshot.getAgeTimeMs() != 0) {
-            long shiftMillis = leaderStepMillis == 0
-                    ? 0
-                    : leaderStepMillis - request.getGetSnapshot().getAsOfAgeMs();
-            snapshot.setAgeTimeMs(snapshot.getAgeTimeMs() + shiftMillis - clientSkewMillis);
-        }
-        // NameChangeTest shows that a leader reports these times.
-        long changeShiftMillis = (hasOtherLeader ? 0 : leaderStepMillis) - clientSkewMillis;
-        snapshot.getNameChangesBuilderList()
-                .forEach(change -> change.setTimeMs(change.getTimeMs() + changeShiftMillis));
-        return response.toBuilder().setSnapshot(snapshot).build();
+    private static Stream<Arguments> combineValues(Object[]... values) {
+        return Lists.cartesianProduct(Stream.of(values).map(List::of).toList()).stream()
+                .map(combination -> Arguments.of(combination.toArray()));
     }
 
-    private void runDuringNextRequest(Runnable changes) {
-        requestArrival = new CompletableFuture<>();
-        pendingChanges = requestArrival.thenRunAsync(
-                () -> {
-                    // Commit times have milliseconds.
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-                    changes.run();
-                },
-                task -> new Thread(task).start());
+    private void runChanges(Timing timing, Runnable changes) {
+        if (timing == Timing.BEFORE_CALL) {
+            changes.run();
+        } else {
+            beforeNextRequest.set(changes);
+        }
+    }
+
+    private void applyChange(Change change) {
+        switch (change) {
+            case SWAP -> swapColumns();
+            case THREE_SWAPS -> {
+                swapColumns();
+                swapColumns();
+                swapColumns();
+            }
+            case SWAP_AND_EXPIRY -> {
+                swapColumns();
+                expireVersions();
+            }
+            case RENAME_AND_ADDITION -> {
+                table.renameColumn("id", "key", WriteOptions.DEFAULT);
+                table.addColumn(new Column("id", ColumnType.BIGINT), WriteOptions.DEFAULT);
+            }
+            case DROP_AND_ADDITION -> {
+                table.dropColumn("id", WriteOptions.DEFAULT);
+                table.addColumn(new Column("id", ColumnType.BIGINT), WriteOptions.DEFAULT);
+            }
+        }
     }
 
     private void swapColumns() {
@@ -330,37 +295,66 @@ class NameSwapTest extends TransactionTestBase {
         table.renameColumn("amount", "id", WriteOptions.DEFAULT);
     }
 
-    private void swapColumnsAndExpire() {
-        swapColumns();
+    private void expireVersions() {
         database.expireVersions(ExpiryRule.keepVersions(1));
     }
 
-    private TableAppender openAppender(String kind) {
-        return switch (kind) {
-            case "appender" -> writer.newAppender(SCHEMA, "job");
-            case "upserter" -> writer.newUpserter(SCHEMA, KEY, "job");
-            default -> writer.newReplacer(SCHEMA, selectIds(1, 2), "job");
-        };
-    }
-
     private void assertRefused(Runnable write) {
-        int rowCount = readRows().size();
-        assertThatThrownBy(write::run).isInstanceOf(TableException.class).hasMessageContaining("took the name");
-        assertThat(readRows()).hasSize(rowCount);
+        long rowCount = countRows();
+        assertThatThrownBy(write::run)
+                .isInstanceOf(SchemaChangedException.class)
+                .hasMessageContaining("took the name 'id'");
+        assertThat(countRows()).isEqualTo(rowCount);
     }
 
-    private void appendRows(int rowCount) {
+    private long countRows() {
+        return TableSnapshot.open(database.getSnapshot(), "t").computeSize().rowCount();
+    }
+
+    private void writeRows(Write write) {
+        switch (write) {
+            case SMALL_APPEND -> appendRows(1, WriteOptions.DEFAULT);
+            case LARGE_APPEND -> appendRows(LARGE_ROW_COUNT, WriteOptions.DEFAULT);
+            case ASYNC_APPEND -> appendAsync();
+            case APPENDER -> commitRow(writer.newAppender(SCHEMA, null));
+            case UPSERTER -> commitRow(writer.newUpserter(SCHEMA, KEY, null));
+            case REPLACER -> commitRow(writer.newReplacer(SCHEMA, selectIds(1, 2), null));
+        }
+    }
+
+    private CommitResult appendRows(int rowCount, WriteOptions options) {
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot rows = createRows(rowCount, allocator)) {
-            writer.append(rows, WriteOptions.DEFAULT);
+            return writer.append(rows, options);
+        }
+    }
+
+    private void appendAsync() {
+        try (BufferAllocator allocator = new RootAllocator();
+                VectorSchemaRoot rows = createRows(1, allocator)) {
+            Throwable failure = writer.appendAsync(rows, WriteOptions.DEFAULT)
+                    .handle((result, error) -> error)
+                    .join();
+            if (failure != null) {
+                throw (RuntimeException) failure;
+            }
+        }
+    }
+
+    private static void commitRow(TableAppender opened) {
+        try (TableAppender appender = opened;
+                BufferAllocator allocator = new RootAllocator();
+                VectorSchemaRoot rows = createRows(1, allocator)) {
+            appender.appendRows(rows);
+            appender.commit(WriteOptions.DEFAULT);
         }
     }
 
     private static VectorSchemaRoot createRows(int rowCount, BufferAllocator allocator) {
         VectorSchemaRoot rows = VectorSchemaRoot.create(SCHEMA.toArrowSchema(), allocator);
         for (int index = 0; index < rowCount; index++) {
-            ((BigIntVector) rows.getVector(0)).setSafe(index, 1);
-            ((BigIntVector) rows.getVector(1)).setSafe(index, 2);
+            ((BigIntVector) rows.getVector(0)).setSafe(index, ROW.id());
+            ((BigIntVector) rows.getVector(1)).setSafe(index, ROW.value());
         }
         rows.setRowCount(rowCount);
         return rows;

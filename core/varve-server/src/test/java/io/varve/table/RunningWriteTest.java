@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.varve.client.BlockInfo;
 import io.varve.client.Database;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Snapshot;
 import io.varve.client.VarveClient;
-import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.arrow.memory.BufferAllocator;
@@ -19,7 +17,6 @@ import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunningWriteTest extends TransactionTestBase {
@@ -72,31 +69,33 @@ class RunningWriteTest extends TransactionTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false", "true, true", "false, false"})
-    void smallAppendInTransitFollowsRename(boolean remembersSchema, boolean expiresHistory) {
+    @ValueSource(booleans = {false, true})
+    void smallAppendInTransitFollowsRename(boolean expiresHistory) {
         Table table = new Table(observedDatabase, "t");
-        appendRow(remembersSchema ? table : new Table(database, "t"), new Row(1, 2));
+        appendRow(table, new Row(1, 2));
         runDuringNextCommit(this::renameColumn, expiresHistory);
 
         appendRow(table, new Row(3, 4));
+        appendRow(table, new Row(5, 6));
 
-        assertThatThrownBy(() -> appendRow(table, new Row(5, 6))).hasMessageContaining("no column 'value'");
+        assertThatThrownBy(() -> appendRow(new Table(database, "t"), new Row(7, 8)))
+                .hasMessageContaining("no column 'value'");
         new Table(database, "t").renameColumn("amount", "value", WriteOptions.DEFAULT);
-        assertThat(readRows()).containsExactly(new Row(1, 2), new Row(3, 4));
+        assertThat(readRows()).containsExactly(new Row(1, 2), new Row(3, 4), new Row(5, 6));
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false", "true, true", "false, false"})
-    void refusesSmallAppendInTransitDuringSwap(boolean remembersSchema, boolean expiresHistory) {
+    @ValueSource(booleans = {false, true})
+    void refusesSmallAppendInTransitDuringSwap(boolean expiresHistory) {
         Table table = new Table(observedDatabase, "t");
-        appendRow(remembersSchema ? table : new Table(database, "t"), new Row(1, 2));
+        appendRow(table, new Row(1, 2));
         runDuringNextCommit(this::swapColumns, expiresHistory);
 
         assertThatThrownBy(() -> appendRow(table, new Row(3, 4)))
-                .isInstanceOf(TableException.class)
+                .isInstanceOf(SchemaChangedException.class)
                 .hasMessageContaining("took the name 'id'");
 
-        appendRow(table, new Row(5, 6));
+        appendRow(new Table(database, "t"), new Row(5, 6));
         assertThat(readRows()).containsExactly(new Row(2, 1), new Row(5, 6));
     }
 
@@ -121,11 +120,10 @@ class RunningWriteTest extends TransactionTestBase {
     }
 
     @Test
-    void smallAppendAfterSwapUsesNewNames() {
-        Table table = new Table(database, "t");
-        appendRow(table, new Row(1, 2));
+    void smallAppendOfNewHandleAfterSwapUsesNewNames() {
+        appendRow(new Table(database, "t"), new Row(1, 2));
         swapColumns();
-        appendRow(table, new Row(3, 4));
+        appendRow(new Table(database, "t"), new Row(3, 4));
         assertThat(readRows()).containsExactly(new Row(2, 1), new Row(3, 4));
     }
 
@@ -160,8 +158,6 @@ class RunningWriteTest extends TransactionTestBase {
     private void runDuringNextCommit(Runnable changes, boolean expiresHistory) {
         holdCommits(new FutureTask<>(
                 () -> {
-                    // The age of the call alone then dates the changes.
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
                     changes.run();
                     if (expiresHistory) {
                         database.expireVersions(ExpiryRule.keepVersions(1));

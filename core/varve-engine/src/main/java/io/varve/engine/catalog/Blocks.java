@@ -1,5 +1,6 @@
 package io.varve.engine.catalog;
 
+import com.google.common.base.Joiner;
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.Relocations;
 import io.varve.engine.format.BlockRecord;
@@ -54,7 +55,12 @@ public final class Blocks {
         DatabaseEntry database = Databases.getDatabase(view, request.getDatabase());
         long resetVersion = Math.max(database.getFirstVersion(), database.getRestoreVersion());
         if (resetVersion <= list.getVersion()) {
-            page.setTableGeneration(ByteString.copyFromUtf8(resetVersion + ":" + definition.getFirstBlockId()));
+            page.setTableGeneration(ByteString.copyFromUtf8(Joiner.on(':')
+                    .join(
+                            resetVersion,
+                            definition.getFirstBlockId(),
+                            definition.getCreatedVersion(),
+                            definition.getTruncatedVersion())));
         }
         PageBudget budget = new PageBudget(list.getLimit());
         for (LocatedBlock block = cursor.nextBlock(budget);

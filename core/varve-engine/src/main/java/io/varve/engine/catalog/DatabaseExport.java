@@ -9,7 +9,6 @@ import io.varve.engine.block.Relocations;
 import io.varve.engine.format.BackupPage;
 import io.varve.engine.format.DatabaseEntry;
 import io.varve.engine.format.KeyEntry;
-import io.varve.engine.format.NameChangeEntry;
 import io.varve.engine.format.ReceiptRecord;
 import io.varve.engine.index.Cursor;
 import io.varve.engine.index.Family;
@@ -193,7 +192,6 @@ public final class DatabaseExport {
                 DatabaseEntry.Builder database = Databases.DATABASES.parseValue(value).toBuilder()
                         .clearLogPosition()
                         .clearImportPosition();
-                database.getNameChangesBuilderList().forEach(NameChangeEntry.Builder::clearLogPosition);
                 if (database.hasPreparedCommit()) {
                     database.getPreparedCommitBuilder().clearFingerprint();
                 }

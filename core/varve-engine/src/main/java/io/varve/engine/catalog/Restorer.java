@@ -39,7 +39,7 @@ public final class Restorer {
                 .setFirstBlockId(database.getNextBlockId())
                 .build();
         Lineage.RESTORES.put(decision.getBatch(), Versions.encodeKey(name, version), entry);
-        NameChanges.addChange(decision, database.setVersion(version).setRestoreVersion(version));
+        database.setVersion(version).setRestoreVersion(version);
         return Databases.publishVersion(
                 decision,
                 request,

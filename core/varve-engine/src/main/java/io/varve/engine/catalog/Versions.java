@@ -110,9 +110,7 @@ public final class Versions {
         ManifestHeader header = now == null || now.millis() < head.getCommitTimeMs()
                 ? getHeader(query, name, head.getVersion())
                 : findByTime(query, name, timeMillis);
-        return describeSnapshot(header)
-                .setAgeTimeMs(timeMillis)
-                .addAllNameChanges(NameChanges.listChanges(query, head));
+        return describeSnapshot(header).setAgeTimeMs(timeMillis);
     }
 
     private static ManifestHeader findByTime(Query query, String name, long timeMillis) {

@@ -81,8 +81,8 @@ class LargeMetadataTest {
         long storedBytes = leader.getUsage().getStoredBytes();
         removeBlocks();
         maxPinnedBytes = 0;
-        execute(fixture.newRequest()
-                .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1)));
+        execute(leader.observeTarget(fixture.newRequest()
+                .setExpireVersions(ExpireVersions.newBuilder().setKeptVersionCount(1))));
         fixture.environment.runFor(Duration.ofMinutes(5));
 
         assertThat(leader.getUsage().getStoredBytes()).isEqualTo(storedBytes / BLOCK_COUNT);

@@ -14,6 +14,7 @@ import io.varve.protocol.v1.ListTables;
 import io.varve.protocol.v1.Manifest;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.Restore;
 import io.varve.protocol.v1.TableChange;
 import java.time.Duration;
 import java.util.List;
@@ -136,6 +137,18 @@ class SnapshotTest {
                 .containsExactly(0L, 1L, 2L);
         assertThat(listVersions(ListHistory.newBuilder().setMinVersion(4).setMaxVersion(5)))
                 .containsExactly(5L, 4L);
+    }
+
+    @Test
+    void refusesCommitAfterLaterRestore() {
+        leader.execute(fixture.newRequest().setRestore(Restore.newBuilder().setVersion(0)));
+        Request.Builder refused = fixture.newCommit();
+        refused.getCommitBuilder().setMaxRestoreVersion(0);
+        Request.Builder accepted = fixture.newCommit();
+        accepted.getCommitBuilder().setMaxRestoreVersion(1);
+
+        assertThat(leader.execute(refused).getFailure().getCode()).isEqualTo(FailureCode.VERSION_CONFLICT);
+        assertThat(leader.execute(accepted).getReceipt().getVersion()).isEqualTo(2);
     }
 
     @Test

@@ -29,7 +29,6 @@ final class ChangeValidator {
     private final boolean isTypedBatch;
     private final Set<Long> columnHashes = new LinkedHashSet<>();
     private boolean requiresNewTable;
-    private boolean changesNames;
 
     /** Checks the schema. Like {@link #checkBlock}, it throws {@link IllegalArgumentException}. */
     ChangeValidator(TableChange change, boolean isStaged) {
@@ -43,7 +42,6 @@ final class ChangeValidator {
                 TableValidator previous = change.getTruncate() ? null : findValidator(change.getExpectedMetadata());
                 requiresNewTable = previous == null;
                 schema.checkSchemaChange(previous);
-                changesNames = previous != null && !schema.keepsNames(previous);
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
@@ -93,8 +91,7 @@ final class ChangeValidator {
             prepared.setMetadataRequired(change.hasMetadata())
                     .setFormatCheck(FormatCheck.newBuilder()
                             .addAllColumnHashes(columnHashes)
-                            .setRequiresNewTable(requiresNewTable)
-                            .setChangesNames(changesNames));
+                            .setRequiresNewTable(requiresNewTable));
         }
     }
 

@@ -7,6 +7,7 @@ import io.varve.sql.VarveSql;
 import io.varve.table.Column;
 import io.varve.table.ColumnType;
 import io.varve.table.DroppedColumns;
+import io.varve.table.SchemaChangedException;
 import io.varve.table.Table;
 import io.varve.table.TableSchema;
 import io.varve.table.TableSnapshot;
@@ -115,6 +116,10 @@ final class TableActions {
             completions.add(() -> {
                 if (client.random().nextInt(20) == 0) {
                     append.cancel(true);
+                }
+                if (append.handle((result, error) -> error instanceof SchemaChangedException)
+                        .join()) {
+                    tables.remove(name);
                 }
                 client.runJob(WriteOptions.DEFAULT, () -> ModelClient.toResult(append.join()))
                         .ifPresent(result -> {

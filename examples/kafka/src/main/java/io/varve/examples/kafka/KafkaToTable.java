@@ -70,7 +70,7 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
     private static final String TOPIC_ID_PREFIX = "topic-id:";
 
     private final Database database;
-    private final Table table;
+    private Table table;
     private final Consumer<byte[], byte[]> consumer;
     private final Admin admin;
     private final String topic;
@@ -199,6 +199,8 @@ public final class KafkaToTable implements ConsumerRebalanceListener {
                 table.append(rows, options);
             } catch (TableException e) {
                 addMissingColumns();
+                // A handle refuses a name that another column has taken, such as a dropped one that was added again.
+                table = new Table(database, topic);
                 table.append(rows, options);
             }
         }
