@@ -103,6 +103,19 @@ class DelayedRemovalTest extends ScenarioTestBase {
     }
 
     @Test
+    void expiryByAgeKeepsObservedVersion() {
+        await(newCommit(other, "a").commitAsync());
+        await(newCommit(other, "b").commitAsync());
+        runSeconds(10);
+
+        assertThat(await(database.expireVersionsAsync(
+                        ExpiryRule.olderThan(Duration.ZERO).withObservedVersion(1))))
+                .isEqualTo(1);
+        assertThat(await(database.expireVersionsAsync(ExpiryRule.olderThan(Duration.ZERO))))
+                .isEqualTo(2);
+    }
+
+    @Test
     void repeatedRemovalWithSavedIdIsReplayedAndSparesNamesake() {
         await(newCommit(database, "a").commitAsync());
         RequestId dropId = generateId();

@@ -150,19 +150,6 @@ class StalledExpiryTest extends ScenarioTestBase {
         assertThat(await(call)).isEqualTo(3);
     }
 
-    @Test
-    void expiryByAgeKeepsObservedVersion() {
-        createTargets();
-        await(newCommit(other, "b").commitAsync());
-        runSeconds(10);
-
-        assertThat(await(database.expireVersionsAsync(
-                        ExpiryRule.olderThan(Duration.ZERO).withObservedVersion(1))))
-                .isEqualTo(1);
-        assertThat(await(database.expireVersionsAsync(ExpiryRule.olderThan(Duration.ZERO))))
-                .isEqualTo(2);
-    }
-
     private void verifyRemovals(
             Conditions conditions,
             Cancellable stall,
