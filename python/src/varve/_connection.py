@@ -4,6 +4,7 @@ import asyncio
 import ipaddress
 import itertools
 import os
+import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,7 @@ _TARGET_BATCH_BYTES = 128 << 10
 _MAX_BATCH_REQUEST_COUNT = 1000
 _CONNECT_TIMEOUT_SECONDS = 10
 _MIN_EXPIRY_INTERVAL_SECONDS = 0.02
+_ALWAYS_ACCEPTED_BYTES = 8 << 20
 _CHANNEL_OPTIONS = (("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1))
 _UNKNOWN_OPERATION_PREFIX = "Request has no operation"
 _PROBE = Request(get_cluster_status=GetClusterStatus(filter=ShardFilter())).SerializeToString()
@@ -37,6 +39,14 @@ def _explain_release_mismatch(address: str, failure: Failure) -> None:
         failure.message = (
             f"Node {address}{suffix} lacks an operation of this client's release {__version__}; upgrade the nodes first"
         )
+
+
+def _create_oversize_response(byte_count: int, max_bytes: int) -> Response:
+    return create_failure_response(
+        failures.TOO_LARGE,
+        f"The request has {byte_count} bytes; the node's heap limits it to {max_bytes}. "
+        "Stage the blocks in a transaction, or give the node a larger heap",
+    )
 
 
 def _is_loopback(address: str) -> bool:
@@ -180,18 +190,24 @@ class Connection:
             writer.cancel()
 
     async def _write_requests(self, stream: grpc.aio.StreamStreamCall) -> None:
+        max_request_bytes = None
         while await self._has_unsent_request.wait():
             call_ids: list[int] = []
             requests: list[Request] = []
             byte_count = 0
             for call_id in list(itertools.islice(self._unsent_requests, _MAX_BATCH_REQUEST_COUNT)):
                 request, request_bytes = self._unsent_requests[call_id]
+                if request_bytes > _ALWAYS_ACCEPTED_BYTES and max_request_bytes is None:
+                    max_request_bytes = await _read_max_request_bytes(stream)
+                    break
                 byte_count += request_bytes
                 if call_ids and byte_count > _TARGET_BATCH_BYTES:
                     break
                 del self._unsent_requests[call_id]
                 if self._pending_calls[call_id].response.cancelled():
                     del self._pending_calls[call_id]
+                elif max_request_bytes is not None and request_bytes > max_request_bytes:
+                    self._complete_call(call_id, _create_oversize_response(request_bytes, max_request_bytes))
                 else:
                     call_ids.append(call_id)
                     requests.append(request)
@@ -199,6 +215,11 @@ class Connection:
                 self._has_unsent_request.clear()
             if call_ids and not await _write_batch(stream, RequestBatch(call_ids=call_ids, requests=requests)):
                 return
+
+
+async def _read_max_request_bytes(stream: grpc.aio.StreamStreamCall) -> int:
+    """Returns the limit that the node's heap sets. The node may end the stream while a larger request arrives."""
+    return int((await stream.initial_metadata()).get("varve-max-request-bytes") or sys.maxsize)
 
 
 async def _write_batch(stream: grpc.aio.StreamStreamCall, batch: RequestBatch) -> bool:

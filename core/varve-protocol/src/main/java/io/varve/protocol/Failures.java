@@ -37,6 +37,14 @@ public final class Failures {
         return newResponse(newFailure(FailureCode.OVERLOADED, message).setRetryDelayMs(OVERLOAD_RETRY_DELAY_MILLIS));
     }
 
+    /** Refuses a request of {@code byteCount} encoded bytes, for a node that can receive {@code maxBytes}. */
+    public static Response newOversizeResponse(long byteCount, long maxBytes) {
+        return newResponse(
+                FailureCode.TOO_LARGE,
+                "The request has " + byteCount + " bytes; the node's heap limits it to " + maxBytes
+                        + ". Stage the blocks in a transaction, or give the node a larger heap");
+    }
+
     public static boolean hasCode(Response response, FailureCode code) {
         return response.hasFailure() && response.getFailure().getCode() == code;
     }

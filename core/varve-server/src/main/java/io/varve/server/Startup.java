@@ -3,6 +3,7 @@ package io.varve.server;
 import com.google.common.base.Throwables;
 import io.varve.protocol.runtime.EventLoop;
 import io.varve.protocol.runtime.Futures;
+import io.varve.protocol.runtime.HeapLimits;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.storage.StorageException;
 import java.time.Duration;
@@ -22,6 +23,7 @@ public final class Startup {
     private Startup() {}
 
     static SystemEnvironment newEnvironment(String name) {
+        HeapLimits.checkHeap(HeapLimits.MIN_HEAP_BYTES);
         int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         return new SystemEnvironment(name, threadCount, threadCount);
     }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A process with a small heap replays a log that is larger than that heap. */
 @Tag("slow")
@@ -66,14 +65,23 @@ class SmallHeapTest {
 
     /** The region size is that of a node. */
     @Test
-    @ExpectedToFail(
-            value = "The shares of the heap leave no room for its fixed use",
-            withExceptions = AssertionError.class)
-    void replaysLogWithAHeapOfFewRegions() throws IOException, InterruptedException {
-        verifyReplay("-Xmx32m", "-XX:G1HeapRegionSize=8m");
+    void replaysLogWithTheSmallestHeap() throws IOException, InterruptedException {
+        verifyReplay("-Xmx64m", "-XX:G1HeapRegionSize=8m");
+    }
+
+    @Test
+    void refusesAHeapOfFewRegions() throws IOException, InterruptedException {
+        assertThat(runReader("-Xmx32m", "-XX:G1HeapRegionSize=8m", 1))
+                .contains("The maximum heap is 32 MiB; expected at least 64 MiB");
     }
 
     private static void verifyReplay(String heapOption, String regionOption) throws IOException, InterruptedException {
+        runReader(heapOption, regionOption, 0);
+    }
+
+    /** Returns the output of {@link #main}. */
+    private static String runReader(String heapOption, String regionOption, int expectedExitCode)
+            throws IOException, InterruptedException {
         Path output = directory.resolve("output");
         List<String> command = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -96,7 +104,8 @@ class SmallHeapTest {
         try {
             checkState(process.waitFor(5, TimeUnit.MINUTES), "The replay did not end within 5 minutes");
             assertThat(Files.readString(output)).doesNotContain("OutOfMemoryError");
-            checkState(process.exitValue() == 0, "The replay failed: %s", Files.readString(output));
+            assertThat(process.exitValue()).as(Files.readString(output)).isEqualTo(expectedExitCode);
+            return Files.readString(output);
         } finally {
             process.destroyForcibly().waitFor();
         }

@@ -2,11 +2,13 @@ package io.varve.engine.flow;
 
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
+import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +57,8 @@ public final class MemoryPool {
             .limit(STAGE_COUNT)
             .toList();
 
+    private final LongAdder refusalCount = new LongAdder();
+
     private final List<MemoryQueue> queues =
             Stream.of(Stage.values()).map(stage -> new MemoryQueue(this, stage)).toList();
 
@@ -86,10 +90,12 @@ public final class MemoryPool {
         long minFreeBytes = heldBytes + byteCount <= SMALL_OWNER_BYTES ? 0 : heldBytes + headroomBytes;
         // Testing first keeps a failing large reservation from failing concurrent small ones.
         if (getUsedBytes(stage) > 0 && getFreeBytes(stage) - byteCount < minFreeBytes) {
+            refusalCount.increment();
             return false;
         }
         if (usedBytes.getAndAdd(stage.ordinal(), byteCount) > 0 && getFreeBytes(stage) < minFreeBytes) {
             addBytes(stage, -byteCount);
+            refusalCount.increment();
             return false;
         }
         return true;
@@ -114,6 +120,26 @@ public final class MemoryPool {
         return capacityBytes;
     }
 
+    /** Returns the most that one request can rely on. It gets more only if its stage is empty, which that of a busy node never is. */
+    public long getMaxRequestBytes() {
+        return capacityBytes / 2;
+    }
+
+    /** Returns the response to a request that needs {@code byteCount} in all, and did not get them. */
+    public Response describeRefusal(long byteCount) {
+        return byteCount <= getMaxRequestBytes()
+                ? EXHAUSTED_RESPONSE
+                : Failures.newResponse(
+                        FailureCode.TOO_LARGE,
+                        "The request needs at least %d MiB of the node's memory; the limit is %d MiB, a quarter of its heap. Stage the blocks in a transaction, or give the node a larger heap"
+                                .formatted((byteCount >> 20) + 1, getMaxRequestBytes() >> 20));
+    }
+
+    /** Returns the number of failed reservations so far. */
+    public long getRefusalCount() {
+        return refusalCount.sum();
+    }
+
     public long getUsedBytes(Stage stage) {
         return usedBytes.get(stage.ordinal());
     }
@@ -136,6 +162,7 @@ public final class MemoryPool {
         private final Stage stage;
         private final String owner;
         private final long requestBytes;
+        private long requestedBytes;
         private long reservedBytes;
         private long attributedBytes;
 
@@ -148,6 +175,7 @@ public final class MemoryPool {
         /** Replaces the reserved amount. After a failure, nothing is reserved. */
         public boolean tryResize(long byteCount) {
             release();
+            requestedBytes = byteCount;
             if (byteCount == 0) {
                 return true;
             }
@@ -161,6 +189,11 @@ public final class MemoryPool {
                 attributeBytes(byteCount);
             }
             return true;
+        }
+
+        /** Returns the response to the request of this reservation, after {@link #tryResize} has failed. */
+        public Response describeRefusal() {
+            return MemoryPool.this.describeRefusal(requestBytes + requestedBytes);
         }
 
         public void release() {

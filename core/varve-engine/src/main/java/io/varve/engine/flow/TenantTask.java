@@ -4,7 +4,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.WorkMeter;
@@ -154,9 +153,7 @@ public final class TenantTask {
                 reservedBytes = byteCount + RESERVATION_STEP_BYTES;
                 if (!reservation.tryResize(reservedBytes)) {
                     reservedBytes = 0;
-                    throw abortStep(new ShedException(Failures.newOverloadResponse(
-                            "The request needs at least %d MiB, which exceeds the database's free share of the node's memory"
-                                    .formatted(((requestBytes + byteCount) >> 20) + 1))));
+                    throw abortStep(new ShedException(reservation.describeRefusal()));
                 }
             }
         }

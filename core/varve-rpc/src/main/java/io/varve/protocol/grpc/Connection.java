@@ -155,11 +155,11 @@ final class Connection {
             openStream();
         }
         while (stream != null && stream.call.isReady() && !unsentCalls.isEmpty()) {
-            stream.call.sendMessage(takeBatch());
+            stream.call.sendMessage(takeBatch(stream));
         }
     }
 
-    private OutgoingBatch takeBatch() {
+    private OutgoingBatch takeBatch(ExchangeStream target) {
         OutgoingBatch batch = new OutgoingBatch(nextCallId);
         long nowNanos = System.nanoTime();
         long batchBytes = 0;
@@ -168,7 +168,7 @@ final class Connection {
             shedder.recordDelay(call.startNanos, call.queuedBytes, nowNanos);
             if (call.isObsolete) {
                 call.complete(Transport.CANCELLED);
-            } else {
+            } else if (!target.refuseIfTooLarge(call)) {
                 sentCalls.put(nextCallId++, call);
                 batch.addCall(call, nowNanos);
             }
@@ -216,8 +216,12 @@ final class Connection {
         List<PendingCall> lostCalls = List.copyOf(sentCalls.values());
         sentCalls.clear();
         failUnsentCalls(reason);
-        lostCalls.forEach(
-                call -> call.fail(FailureCode.CONNECTION_LOST, "Lost the connection to " + address + ": " + reason));
+        for (PendingCall call : lostCalls) {
+            // A call that was sent before the node's headers arrived may be what ended the stream.
+            if (closedStream == null || !closedStream.refuseIfTooLarge(call)) {
+                call.fail(FailureCode.CONNECTION_LOST, "Lost the connection to " + address + ": " + reason);
+            }
+        }
     }
 
     /** A node sends headers before it reads a request, so a stream that it refused without them had no effect. */
@@ -330,6 +334,7 @@ final class Connection {
         boolean wasReady;
         boolean wasAccepted;
         int connectSweepCount;
+        long maxRequestBytes = Long.MAX_VALUE;
 
         ExchangeStream(ManagedChannel channel) {
             this.channel = channel;
@@ -342,6 +347,17 @@ final class Connection {
         @Override
         public void onHeaders(Metadata headers) {
             wasAccepted = true;
+            String limit = headers.get(GrpcSettings.MAX_REQUEST_BYTES);
+            maxRequestBytes = limit == null ? Long.MAX_VALUE : Long.parseLong(limit);
+        }
+
+        /** Completes {@code pendingCall} and returns true if this stream's node never executes it. */
+        boolean refuseIfTooLarge(PendingCall pendingCall) {
+            boolean isTooLarge = pendingCall.requestSize > maxRequestBytes;
+            if (isTooLarge) {
+                pendingCall.complete(Failures.newOversizeResponse(pendingCall.requestSize, maxRequestBytes));
+            }
+            return isTooLarge;
         }
 
         @Override

@@ -30,6 +30,10 @@ public final class GrpcSettings {
     public static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** A response header of an Exchange stream. The node executes no larger request, and may end the stream while one arrives. */
+    public static final Metadata.Key<String> MAX_REQUEST_BYTES =
+            Metadata.Key.of("varve-max-request-bytes", Metadata.ASCII_STRING_MARSHALLER);
+
     private GrpcSettings() {}
 
     /** Initializes gRPC and Netty, so that the first connection opens sooner. The channel stays idle and opens no socket. */

@@ -2,6 +2,7 @@ package io.varve.server.http;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -18,6 +19,7 @@ import io.varve.engine.flow.MemoryPool;
 import io.varve.protocol.Failures;
 import io.varve.server.http.HttpAdmission.AdmittedRequest;
 import io.varve.server.routing.ErrorResponses;
+import io.varve.server.rpc.StallTimer;
 import io.varve.server.rpc.UnreadResponses;
 import io.varve.server.security.Grant;
 import java.io.IOException;
@@ -53,11 +55,15 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     /** The request whose body is arriving. */
     private @Nullable AdmittedRequest admitted;
 
+    /** Runs while a body arrives, because its whole length is reserved from the start. */
+    private final StallTimer uploadTimer;
+
     private @Nullable Future<?> timeout;
     private boolean isKeepAlive;
     private boolean isRefused;
 
     HttpConnectionHandler(
+            Channel channel,
             HttpAdmission admission,
             ConnectionTable connections,
             MemoryPool memoryPool,
@@ -67,6 +73,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
         this.memoryPool = memoryPool;
         this.unreadResponses = unreadResponses;
         memory = new HttpMemory(memoryPool, Grant.NONE);
+        uploadTimer = new StallTimer(channel.eventLoop(), memoryPool::getRefusalCount, channel::close);
     }
 
     @Override
@@ -77,6 +84,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         cancelTimeout();
+        uploadTimer.stop();
         // A dispatched request keeps its memory until its handler completes.
         if (admitted != null) {
             admitted = null;
@@ -108,6 +116,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
             }
             if (message instanceof HttpContent content) {
                 reserveBody((long) body.size() + content.content().readableBytes());
+                uploadTimer.recordProgress(content.content().readableBytes());
                 content.content().readBytes(body, content.content().readableBytes());
             }
             if (message instanceof LastHttpContent) {
@@ -131,6 +140,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
                     "Token '" + grant.name() + "' has too many HTTP requests in progress")));
         }
         reserveBody(HttpUtil.getContentLength(request, 0L));
+        uploadTimer.recordProgress(0);
         if (HttpUtil.is100ContinueExpected(request)) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
@@ -149,6 +159,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
     /** Discards further input and lets the client close, because a reset could destroy the reply in transit. */
     private void refuseRequest(ChannelHandlerContext context, HttpReply reply) {
         isRefused = true;
+        uploadTimer.stop();
         connections.finishRequest(context.channel());
         admitted = null;
         body = ByteString.newOutput();
@@ -159,13 +170,15 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<HttpObject
 
     private void dispatchRequest(ChannelHandlerContext context, AdmittedRequest request) {
         cancelTimeout();
+        uploadTimer.stop();
         context.channel().config().setAutoRead(false);
         HttpCall call = new HttpCall(
                 request.parameters(),
                 request.accept(),
                 body.toByteString(),
                 request.grant(),
-                memory::tryResizeResponse);
+                memory::tryResizeResponse,
+                memory::releaseBody);
         admitted = null;
         body = ByteString.newOutput();
         CompletableFuture.completedFuture(call)

@@ -60,6 +60,10 @@ final class HttpMemory {
         pool.addBytes(Stage.RESPONSES, -responseBytes);
         responseBytes = 0;
         isReleased = true;
+        releaseBody();
+    }
+
+    synchronized void releaseBody() {
         if (bodyReservation != null) {
             bodyReservation.release();
         }

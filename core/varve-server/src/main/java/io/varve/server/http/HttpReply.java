@@ -37,6 +37,7 @@ public record HttpReply(int status, String contentType, ByteString body) {
                 switch (failure.getCode()) {
                     case UNAUTHENTICATED -> 401;
                     case PERMISSION_DENIED -> 403;
+                    case TOO_LARGE -> 413;
                     case OVERLOADED -> 429;
                     default -> 503;
                 };

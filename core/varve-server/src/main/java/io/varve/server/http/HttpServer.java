@@ -112,7 +112,7 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpServerCodec(),
                         new FlowControlHandler(),
-                        new HttpConnectionHandler(admission, connections, memoryPool, unreadResponses));
+                        new HttpConnectionHandler(channel, admission, connections, memoryPool, unreadResponses));
     }
 
     public int getPort() {

@@ -74,13 +74,9 @@ public final class JsonApi {
         long size = call.body().size();
         long parseBytes = estimateParseBytes(call.body());
         long requiredBytes = HttpMemory.estimateBodyBytes(size) + parseBytes;
-        // An idle node grants this much. Shedding more would invite retries that can never succeed.
-        long maxBytes = flowControl.memoryPool().getCapacityBytes() / 2;
-        if (requiredBytes > maxBytes) {
-            return CompletableFuture.completedFuture(HttpReply.ofBadRequest(
-                    413,
-                    "The body of %d bytes needs %d MiB to be parsed; the limit is %d MiB, a quarter of the node's heap"
-                            .formatted(size, (requiredBytes >> 20) + 1, maxBytes >> 20)));
+        if (requiredBytes > flowControl.memoryPool().getMaxRequestBytes()) {
+            return CompletableFuture.completedFuture(
+                    HttpReply.ofResponse(flowControl.memoryPool().describeRefusal(requiredBytes)));
         }
         MemoryPool.Reservation reservation = flowControl
                 .memoryPool()
@@ -96,6 +92,11 @@ public final class JsonApi {
         } finally {
             reservation.release();
         }
+        // The request's own reservation must not have to fit beside that of its body.
+        return executeRequest(call.discardBody(), request);
+    }
+
+    private CompletableFuture<HttpReply> executeRequest(HttpCall call, Request request) {
         // The response to a mutation is small, and must never be replaced with a claim that it was not admitted.
         boolean isMutation = Requests.getKind(request) == Requests.Kind.MUTATION;
         String owner = Authorizer.getOwner(call.grant(), request);

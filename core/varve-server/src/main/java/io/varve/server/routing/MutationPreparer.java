@@ -91,7 +91,7 @@ final class MutationPreparer {
     /** The reservation of {@code request} covers one copy of its size besides its rows, but the blocks can be far larger. */
     private static Request reserveGrowth(Request request, Request commit, MemoryPool.Reservation encodedBlocks) {
         if (!encodedBlocks.tryResize(Math.max(0, RequestMemory.estimateBytes(commit) - request.getSerializedSize()))) {
-            throw new ShedException(MemoryPool.EXHAUSTED_RESPONSE);
+            throw new ShedException(encodedBlocks.describeRefusal());
         }
         return commit;
     }

@@ -92,7 +92,7 @@ public final class RequestRouter {
         try {
             return reservation.tryResize(RequestMemory.estimateBytes(request))
                     ? dispatchRequest(route, request)
-                    : CompletableFuture.completedFuture(MemoryPool.EXHAUSTED_RESPONSE);
+                    : CompletableFuture.completedFuture(reservation.describeRefusal());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

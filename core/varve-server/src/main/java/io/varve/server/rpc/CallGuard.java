@@ -8,6 +8,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestHandler;
@@ -75,11 +76,13 @@ final class CallGuard implements ServerInterceptor {
     private final RequestHandler node;
     private final Authorizer authorizer;
     private final AcceptedConnections connections;
+    private final ReceiveWindows windows;
     private final TokenQuota callQuota;
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
 
     CallGuard(Authenticator authenticator, RequestHandler node, AcceptedConnections connections, MemoryPool pool) {
         this.connections = connections;
+        windows = new ReceiveWindows(pool);
         callQuota = new TokenQuota(pool.getCapacityBytes() / POOL_BYTES_PER_CALL);
         this.authenticator = authenticator;
         this.node = node;
@@ -94,6 +97,9 @@ final class CallGuard implements ServerInterceptor {
                 PeerGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
         if (isPeerCall ? isNode(grant) : grant.isPresent()) {
             if (tryAdmitCall(call, grant.orElseThrow(), isPeerCall)) {
+                Channel connection = connections.getConnection(call);
+                windows.addConnection(connection, isPeerCall);
+                ReceiveMeter.KEY.get().setConnection(connection);
                 return next.startCall(call, headers);
             }
             call.close(

@@ -3,6 +3,7 @@ package io.varve.server.rpc;
 import io.grpc.Context;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.flow.MemoryPool.Stage;
 import io.varve.protocol.grpc.GrpcSettings;
@@ -10,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reserves memory for a large message while gRPC assembles it, and ends the call if there is none. Confined to the
- * connection's event loop.
+ * Reserves memory for a large message while gRPC assembles it, and ends the call if there is none. If the message stalls while other
+ * work lacks memory, it closes the connection. Confined to the connection's event loop.
  */
 final class ReceiveMeter extends ServerStreamTracer {
     static final Context.Key<ReceiveMeter> KEY = Context.key("varve-receive-meter");
@@ -27,6 +28,7 @@ final class ReceiveMeter extends ServerStreamTracer {
     private Runnable closeListener = () -> {};
     private long maxMessageBytes = Long.MAX_VALUE;
     private Consumer<Status> callCloser = status -> {};
+    private @Nullable StallTimer stallTimer;
     private long messageBytes;
     private long reservedBytes;
     private boolean isClosed;
@@ -52,6 +54,12 @@ final class ReceiveMeter extends ServerStreamTracer {
         }
     }
 
+    /** Ending only the call would free nothing while responses wait for a sender that is gone. */
+    void setConnection(Channel connection) {
+        stallTimer = new StallTimer(
+                connection.eventLoop(), pool::getRefusalCount, () -> AcceptedConnections.closeSocket(connection));
+    }
+
     void setCallCloser(Consumer<Status> closer) {
         callCloser = closer;
     }
@@ -66,6 +74,9 @@ final class ReceiveMeter extends ServerStreamTracer {
         messageBytes += byteCount;
         if (isClosed) {
             return;
+        }
+        if (stallTimer != null && messageBytes > MAX_UNRESERVED_BYTES) {
+            stallTimer.recordProgress(byteCount);
         }
         if (messageBytes > maxMessageBytes) {
             closeCall("A message of this method exceeds the limit of " + maxMessageBytes + " bytes");
@@ -108,6 +119,9 @@ final class ReceiveMeter extends ServerStreamTracer {
     }
 
     private void releaseMemory() {
+        if (stallTimer != null) {
+            stallTimer.stop();
+        }
         if (ownerReservation != null) {
             ownerReservation.release();
         }

@@ -34,6 +34,12 @@ record ServerCallContext(
                 : CompletableFuture.completedFuture(nodeHandler.reportFailure(request, shedResponse));
     }
 
+    /** A request is in memory twice: as it was received, and as it was parsed. */
+    long getMaxRequestBytes() {
+        return Math.max(
+                ReceivedMessage.MAX_BUFFERED_BYTES, flowControl.memoryPool().getMaxRequestBytes() / 2);
+    }
+
     /** Authorizes a request and reserves its memory, and only then bounds and parses it, on a background thread. */
     CompletableFuture<Response> handleLargeRequest(ByteString borrowedBytes) throws IOException {
         Request header = RequestScanner.parseHeader(borrowedBytes);
@@ -43,8 +49,11 @@ record ServerCallContext(
         String owner = caller.ownerFinder().apply(header);
         MemoryPool.Reservation reservation = flowControl.memoryPool().newReservation(Stage.REQUESTS, owner);
         Response failure = caller.denialFinder().apply(header);
+        if (failure == null && borrowedBytes.size() > getMaxRequestBytes()) {
+            failure = Failures.newOversizeResponse(borrowedBytes.size(), getMaxRequestBytes());
+        }
         if (failure == null && !reservation.tryResize(RequestMemory.estimateArrayBytes(borrowedBytes.size()))) {
-            failure = MemoryPool.EXHAUSTED_RESPONSE;
+            failure = flowControl.memoryPool().describeRefusal(RequestMemory.estimateBytes(borrowedBytes.size(), 0));
         }
         if (failure != null) {
             return CompletableFuture.completedFuture(nodeHandler.reportFailure(header, failure));
@@ -67,7 +76,7 @@ record ServerCallContext(
         try {
             if (!reservation.tryResize(
                     RequestMemory.estimateBytes(bytes.size(), RequestScanner.countElements(bytes)))) {
-                throw new ShedException(MemoryPool.EXHAUSTED_RESPONSE);
+                throw new ShedException(reservation.describeRefusal());
             }
             Request request = RequestScanner.parseRequest(bytes);
             // The node reserves for the parsed request within this call.

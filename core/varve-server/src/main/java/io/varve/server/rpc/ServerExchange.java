@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request reserves memory for itself and its response until that response is written. At the limit the stream is
  * not read, so a client that does not read its responses stops only itself. Large reads also reserve from the node's {@link
- * UnreadResponses}, which takes memory back from stalled streams.
+ * UnreadResponses}, which takes memory back from stalled streams. {@link ReceiveWindows} limits what arrives while streams are not read.
  */
 final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     private static final long MAX_RESERVED_BYTES = 256 << 20;
@@ -49,6 +49,8 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
 
     private static final Response TOO_MANY_WAITING =
             Failures.newOverloadResponse("The stream has too many requests in progress for another watch");
+    private static final Response WINDOWS_FULL = Failures.newOverloadResponse(
+            "The requests that wait behind earlier ones fill their share of the node's memory");
     private static final Response DRAINING = Failures.newResponse(FailureCode.UNREACHABLE, "The node is shutting down");
 
     /** {@code readBytes} is the part of {@code reservedBytes} that is also reserved from the node. The node is charged {@code excessBytes} more, for the actual size of {@code response}. */
@@ -57,6 +59,8 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     private final ServerCall<ReceivedMessage, ResponseBatch> call;
     private final ServerCallContext context;
     private final UnreadResponses unreadResponses;
+    private final ReceiveWindows.Window window;
+    private final Runnable resumer = this::flushReplies;
 
     private final Consumer<ServerExchange> closeListener;
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
@@ -93,6 +97,7 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
         this.call = call;
         this.context = context;
         this.unreadResponses = context.unreadResponses();
+        this.window = ReceiveWindows.getWindow(context.connection());
         this.eventLoop = context.connection().eventLoop();
         this.flushScheduler = new FlushScheduler(
                 eventLoop, this::flushReplies, () -> FlushScheduler.computeIntervalMillis(pendingCallCount));
@@ -100,7 +105,10 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     }
 
     void start() {
-        call.sendHeaders(new Metadata());
+        window.addStream(resumer);
+        Metadata headers = new Metadata();
+        headers.put(GrpcSettings.MAX_REQUEST_BYTES, Long.toString(context.getMaxRequestBytes()));
+        call.sendHeaders(headers);
         call.request(1);
     }
 
@@ -147,6 +155,7 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
     public void onComplete() {
         isClosed = true;
         setBlockedBytes(0);
+        window.removeStream(resumer);
         scheduleFlush();
         closeListener.accept(this);
     }
@@ -162,7 +171,8 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
             if (mustYield) {
                 scheduleFlush();
             }
-            if (mustYield || isFull() || !tryDispatchRequest(batch.getCallId(), bytes)) {
+            boolean isDispatched = !mustYield && !isFull() && tryDispatchRequest(batch.getCallId(), bytes);
+            if (!isDispatched && !tryShedRequest(batch.getCallId())) {
                 batch.retainBytes();
                 return;
             }
@@ -170,6 +180,21 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
         }
         currentBatch = null;
         call.request(1);
+    }
+
+    /** Sheds a request that must neither run nor wait. While the client does not read, that would only queue responses in its place. */
+    private boolean tryShedRequest(long callId) {
+        if (!window.isOverdrawn() || !call.isReady()) {
+            return false;
+        }
+        awaitResponse(
+                callId,
+                Request.getDefaultInstance(),
+                CompletableFuture.completedFuture(
+                        context.nodeHandler().reportFailure(Request.getDefaultInstance(), WINDOWS_FULL)),
+                SMALL_RESPONSE_BYTES,
+                0);
+        return true;
     }
 
     private boolean isFull() {
@@ -313,6 +338,7 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
             setBlockedBytes(0);
         }
         dispatchRequests();
+        window.measureBytes();
         if (reservedBytes == 0 && currentBatch == null && !isAwaitingBatch && (isHalfClosed || isDraining)) {
             closeCall(isHalfClosed ? Status.OK : Status.UNAVAILABLE.withDescription("the node is shutting down"));
         }
@@ -336,11 +362,7 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
         boolean discardsReads = stallMillis > 0 && unreadResponses.isAboveHighWatermark();
         boolean isTimedOut = stallMillis >= UnreadResponses.STALL_TIMEOUT_MILLIS;
         stallMillis += STALL_CHECK_MILLIS;
-        // A client that keeps sending has by then filled the window of a stream that is not read.
-        long byteCount = lastBatchBytes
-                + (currentBatch == null
-                        ? 0
-                        : currentBatch.getSize() + (isTimedOut ? GrpcSettings.FLOW_CONTROL_WINDOW_BYTES : 0));
+        long byteCount = lastBatchBytes + (currentBatch == null ? 0 : currentBatch.getSize());
         for (int count = replies.size(); count > 0; count--) {
             Reply reply = replies.remove();
             byteCount += reply.readBytes() + reply.excessBytes() == 0

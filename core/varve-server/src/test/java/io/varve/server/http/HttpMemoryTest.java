@@ -31,10 +31,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpMemoryTest {
@@ -52,7 +54,12 @@ class HttpMemoryTest {
         new JsonApi(new Authorizer(request -> block), flowControl, request -> UnreadResponses.SHED_RESPONSE)
                 .addRoutes(routes);
         HttpCall call = new HttpCall(
-                Map.of(), "", ByteString.copyFromUtf8("{\"database\": \"a\"}"), Grant.UNRESTRICTED, byteCount -> true);
+                Map.of(),
+                "",
+                ByteString.copyFromUtf8("{\"database\": \"a\"}"),
+                Grant.UNRESTRICTED,
+                byteCount -> true,
+                () -> {});
         List<CompletableFuture<HttpReply>> replies = Stream.generate(
                         () -> routes.findRoute("/v1/read_block").handler().handleCall(call))
                 .limit(200)
@@ -97,13 +104,59 @@ class HttpMemoryTest {
     void bodyThatCanNeverBeParsedIsRefusedAndNotShed() {
         assertThat(postCommit(formatAddedBlock(4 << 20) + "," + formatAddedBlock(4 << 20)))
                 .startsWith("413 ")
-                .contains("NOT_ADMITTED", "BAD_HTTP_REQUEST", "64 MiB");
+                .contains("NOT_ADMITTED", "TOO_LARGE", "64 MiB");
     }
 
     @Test
     void shortTokensCountMoreThanTheirText() {
         assertThat(postCommit("{\"table\": \"t\", \"removed_block_ids\": [" + "1,".repeat(400_000) + "1]}"))
                 .startsWith("413 ");
+    }
+
+    @Test
+    void bodyIsReleasedOnceItIsParsed() {
+        new JsonApi(
+                        new Authorizer(request -> new CompletableFuture<>()),
+                        flowControl,
+                        request -> UnreadResponses.SHED_RESPONSE)
+                .addRoutes(routes);
+        EmbeddedChannel channel = openChannel(pool);
+        String body = "{\"database\": \"a\", \"changes\": [" + formatAddedBlock(BLOCK_BYTES) + "]}";
+
+        channel.writeInbound(newRequest("/v1/commit"), new DefaultLastHttpContent(Unpooled.copiedBuffer(body, UTF_8)));
+        assertThat(pool.getUsedBytes(MemoryPool.Stage.REQUESTS)).isGreaterThan(BLOCK_BYTES);
+        environment.runFor(Duration.ofSeconds(1));
+
+        assertThat(pool.getUsedBytes(MemoryPool.Stage.REQUESTS)).isZero();
+        channel.finishAndReleaseAll();
+    }
+
+    /** The body arrives at {@code bytesPerCheck} each half second, while another request does or does not lack memory. */
+    @ParameterizedTest
+    @CsvSource({"0, true, false", "1000, true, false", "0, false, true", "32768, true, true"})
+    void stalledUploadYieldsItsMemoryDuringAShortage(
+            int bytesPerCheck, boolean hasShortage, boolean expectsOpenChannel) {
+        routes.addPost("/body", call -> CompletableFuture.completedFuture(HttpReply.ofText(200, "")));
+        EmbeddedChannel channel = openChannel(pool);
+        channel.freezeTime();
+        HttpRequest request = newRequest("/body");
+        request.headers().set("content-length", 4 << 20);
+        channel.writeInbound(request);
+
+        for (int count = 0; count < 10 && channel.isOpen(); count++) {
+            channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[bytesPerCheck])));
+            if (hasShortage) {
+                assertThat(pool.newReservation(MemoryPool.Stage.REQUESTS, "other")
+                                .tryResize(6 << 20))
+                        .isFalse();
+            }
+            channel.advanceTimeBy(500, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+        }
+
+        assertThat(channel.isOpen()).isEqualTo(expectsOpenChannel);
+        assertThat(pool.getUsedBytes(MemoryPool.Stage.REQUESTS) > 0).isEqualTo(expectsOpenChannel);
+        channel.finishAndReleaseAll();
     }
 
     private static String formatAddedBlock(int byteCount) {
@@ -135,17 +188,19 @@ class HttpMemoryTest {
 
     private EmbeddedChannel openChannel(MemoryPool nodePool) {
         ConnectionTable connections = new ConnectionTable();
-        HttpConnectionHandler handler = new HttpConnectionHandler(
-                new HttpAdmission(routes, Authenticator.DISABLED, "localhost"),
-                connections,
-                nodePool,
-                new UnreadResponses(nodePool));
-        EmbeddedChannel channel = new EmbeddedChannel(handler) {
+        EmbeddedChannel channel = new EmbeddedChannel() {
             @Override
             protected SocketAddress localAddress0() {
                 return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
             }
         };
+        channel.pipeline()
+                .addLast(new HttpConnectionHandler(
+                        channel,
+                        new HttpAdmission(routes, Authenticator.DISABLED, "localhost"),
+                        connections,
+                        nodePool,
+                        new UnreadResponses(nodePool)));
         connections.addConnection(channel);
         return channel;
     }

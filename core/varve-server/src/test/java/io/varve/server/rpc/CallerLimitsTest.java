@@ -52,7 +52,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +59,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a token that may read one database can hold of a node, over loopback sockets. */
 @Timeout(60)
@@ -198,33 +196,6 @@ class CallerLimitsTest {
         heldResponses.take().complete(Response.newBuilder().setReplayed(true).build());
         assertThat(response.join().getReplayed()).isTrue();
         assertThat(heldResponses).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "The HTTP/2 window is outside the pool", withExceptions = AssertionError.class)
-    void messagesBehindAWaitingReadAreCharged() throws InterruptedException {
-        Request.Builder read = Request.newBuilder().setDatabase("tenant");
-        read.getReadBlockBuilder().setTable("events").setBlockId(1);
-        Request.Builder large = Request.newBuilder();
-        large.getEncodeRowsBuilder().setRows(ByteString.copyFrom(new byte[1 << 20]));
-        // The second read waits for the memory of the first, so the node stops reading the stream.
-        ClientCall<RequestBatch, ResponseBatch> call = startExchange(read.build(), 2);
-        waitUntil(() -> !heldResponses.isEmpty());
-        long initialBytes = sumUsedBytes();
-
-        for (int index = 0; index < 4; index++) {
-            call.sendMessage(RequestBatch.newBuilder()
-                    .addCallIds(2 + index)
-                    .addRequests(large)
-                    .build());
-            waitUntil(call::isReady);
-        }
-
-        assertThat(sumUsedBytes() - initialBytes).isGreaterThanOrEqualTo(3 << 20);
-    }
-
-    private long sumUsedBytes() {
-        return Stream.of(Stage.values()).mapToLong(pool::getUsedBytes).sum();
     }
 
     @Test

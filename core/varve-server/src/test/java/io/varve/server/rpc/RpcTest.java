@@ -148,8 +148,10 @@ class RpcTest {
                     flowControl,
                     new UnreadResponses(flowControl.memoryPool()));
 
-            assertThat(send(newRequest(1, 40 << 20)).join().getFailure().getMessage())
+            flowControl.memoryPool().addBytes(Stage.REQUESTS, 24 << 20);
+            assertThat(send(newRequest(1, 15 << 20)).join().getFailure().getMessage())
                     .contains("no free memory");
+            flowControl.memoryPool().addBytes(Stage.REQUESTS, -(24 << 20));
             while (flowControl.memoryPool().getUsedBytes(Stage.REQUESTS) > 0) {
                 Thread.sleep(10);
             }

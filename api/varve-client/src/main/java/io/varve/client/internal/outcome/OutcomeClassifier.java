@@ -60,6 +60,10 @@ public final class OutcomeClassifier {
                 && isSingleCommit(request)) {
             return Verdict.SHED;
         }
+        // An earlier process may have sent it to a node with a larger heap.
+        if (failure.getCode() == FailureCode.TOO_LARGE && attempts == Attempts.NOT_ADMITTED && isRepeatable) {
+            return Verdict.UNRESOLVED;
+        }
         // The refusal of a caller's id may be older than this call, and so may its fence.
         boolean isKeyFenced = failure.getLogPosition() != 0 && !(hasCallerId && response.getReplayed());
         return switch (failure.getOutcomeClass()) {
@@ -93,7 +97,7 @@ public final class OutcomeClassifier {
 
     /** Returns whether a leader can compare the request that got {@code rejection} with a commit that a resolve found. */
     public static boolean isComparable(Failure rejection) {
-        return rejection.getOutcomeClass() != OutcomeClass.INVALID;
+        return rejection.getOutcomeClass() != OutcomeClass.INVALID && rejection.getCode() != FailureCode.TOO_LARGE;
     }
 
     /** Classifies the response to a request whose identity is known to be committed (R10, step 1). */

@@ -22,9 +22,11 @@ public final class RunOutcome {
      */
     public record Attempt(boolean hasTransaction, boolean sharesId, boolean fencesSequence) {
         boolean coversEarlierAttempts(Failure refusal) {
-            // No leader decides an invalid commit, and the resolve of its key exempts the transaction's owner.
-            return !(hasTransaction && refusal.getCode() == FailureCode.INVALID_ARGUMENT)
-                    && (sharesId || fencesSequence);
+            // No leader decides an invalid or oversized commit, and the resolve of its key exempts the transaction's
+            // owner.
+            boolean isUndecided =
+                    refusal.getCode() == FailureCode.INVALID_ARGUMENT || refusal.getCode() == FailureCode.TOO_LARGE;
+            return !(hasTransaction && isUndecided) && (sharesId || fencesSequence);
         }
     }
 
