@@ -37,6 +37,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The cluster has not recovered from the failure of a log store, and would not survive another."
+      - alert: VarveHistoryLost
+        expr: max by (job) (varve_lost_history_shards) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A shard lacks a log position that a client has seen. The store may have lost commits. The status page names the shard."
       - alert: VarveCorruptData
         expr: increase(varve_request_failures_total{code="corrupt_data"}[10m]) > 0
         labels: {severity: critical}

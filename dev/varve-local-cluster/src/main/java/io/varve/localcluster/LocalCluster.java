@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.varve.engine.stream.StreamZones;
 import io.varve.node.NodeCommand;
+import io.varve.protocol.ConnectionString;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.security.Credentials;
@@ -59,6 +60,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, String> httpAddresses = new ConcurrentHashMap<>();
     private final @Nullable ServerProcess simulator;
     private final URI storeUri;
+    private volatile String clusterId = "";
 
     private LocalCluster(ClusterConfig config, Path directory) {
         this.config = config;
@@ -111,6 +113,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the comma-separated addresses of all nodes. */
     public String getEndpoints() {
         return nodes.stream().map(ServerProcess::getAddress).collect(Collectors.joining(","));
+    }
+
+    /** Returns {@code varve://CLUSTER_ID@} and {@link #getEndpoints}. */
+    public String getConnectionString() {
+        return ConnectionString.parse(getEndpoints()).withClusterId(clusterId).toString();
     }
 
     /** Returns the HOST:PORT of the HTTP listener of {@code node}, which stays the same across restarts. */
@@ -225,6 +232,7 @@ public final class LocalCluster implements AutoCloseable {
         Polling.waitUntil("shard placement to settle; see the logs in " + directory, START_TIMEOUT, () -> {
             members.forEach(node -> node.getProcess().checkAlive());
             List<ClusterDescriptor> statuses = fetchStatuses(members);
+            statuses.forEach(status -> clusterId = status.getClusterId());
             return statuses.size() == members.size() && isSettled(statuses);
         });
     }

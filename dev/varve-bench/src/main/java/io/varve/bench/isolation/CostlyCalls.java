@@ -13,6 +13,7 @@ import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.Snapshot;
 import io.varve.protocol.BlockCodec;
+import io.varve.protocol.ConnectionString;
 import io.varve.protocol.Failures;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestId;
@@ -178,6 +179,9 @@ final class CostlyCalls {
     /** Like {@link #sendCommit}, for a {@code request} that has its id. */
     static CompletableFuture<Boolean> sendAttempt(
             Tenant tenant, Request.Builder request, boolean isValid, long timeoutNanos) {
+        request.getReceiverBuilder()
+                .setClusterId(ConnectionString.parse(tenant.deployment().getEndpoints())
+                        .clusterId());
         request.setDatabase(tenant.database().getName());
         return tenant.transport()
                 .send(tenant.address(), request.build(), timeoutNanos)

@@ -2,11 +2,11 @@ package io.varve.bench.isolation;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.base.Splitter;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.report.Report;
 import io.varve.bench.run.Deployment;
 import io.varve.bench.summary.Latencies;
+import io.varve.protocol.ConnectionString;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.security.Credentials;
@@ -37,7 +37,8 @@ final class HealthProbe {
         Request request = Request.newBuilder()
                 .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
                 .build();
-        String address = Splitter.on(',').splitToList(deployment.getEndpoints()).get(0);
+        String address =
+                ConnectionString.parse(deployment.getEndpoints()).endpoints().get(0);
         try (Transport transport = GrpcTransport.forClient(deployment.getCredentials())) {
             Response response =
                     transport.send(address, request, TIMEOUT.toNanos()).join();

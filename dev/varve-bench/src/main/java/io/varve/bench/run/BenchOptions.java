@@ -145,8 +145,9 @@ public final class BenchOptions {
     @Option(
             names = "--endpoints",
             scope = INHERIT,
-            paramLabel = "HOST:PORT,...",
-            description = "Uses a running cluster, and leaves the new databases in it.")
+            paramLabel = "ENDPOINTS",
+            description =
+                    "Uses the running cluster varve://CLUSTER_ID@HOST:PORT,... and leaves the new databases in it.")
     @Nullable
     String endpoints;
 

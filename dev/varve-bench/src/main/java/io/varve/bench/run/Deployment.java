@@ -36,7 +36,7 @@ public final class Deployment implements AutoCloseable {
     Deployment(BenchOptions options, LoadSpec spec, Scenario scenario, Path directory) {
         if (options.endpoints == null) {
             cluster = LocalCluster.start(options.cluster.createConfig(directory, spec, scenario, options.peer != null));
-            endpoints = cluster.getEndpoints();
+            endpoints = cluster.getConnectionString();
             simulators = List.of(URI.create("http://" + cluster.getSimulator().getAddress()));
             options.cluster.injectFaults(cluster.getSimulatorControl());
         } else {

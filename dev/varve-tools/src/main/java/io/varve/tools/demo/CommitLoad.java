@@ -35,7 +35,7 @@ public final class CommitLoad {
         for (int index = 0; index < workerCount; index++) {
             String name = "worker-" + index;
             List<String> arguments = new ArrayList<>(
-                    List.of(cluster.getEndpoints(), name, Integer.toString(commitsPerSecond / workerCount)));
+                    List.of(cluster.getConnectionString(), name, Integer.toString(commitsPerSecond / workerCount)));
             arguments.addAll(databases);
             JavaProcess worker = cluster.startWorker(name, CommitWorker.class, JVM_OPTIONS, arguments);
             load.workers.add(worker);

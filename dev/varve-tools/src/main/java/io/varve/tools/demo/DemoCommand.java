@@ -37,7 +37,7 @@ public final class DemoCommand extends Subcommand {
                         .formatted(NODE_COUNT, directory));
         boolean isVerified = false;
         try (LocalCluster cluster = LocalCluster.start(new ClusterConfig(directory).nodeCount(NODE_COUNT));
-                VarveClient client = VarveClient.connect(cluster.getEndpoints())) {
+                VarveClient client = VarveClient.connect(cluster.getConnectionString())) {
             runScenario(cluster, client);
             isVerified = true;
         } finally {

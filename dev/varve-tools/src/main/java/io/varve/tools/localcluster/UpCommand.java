@@ -70,6 +70,7 @@ public final class UpCommand extends Subcommand {
         LocalCluster cluster = LocalCluster.start(createConfig());
         Fields result = new Fields()
                 .add("endpoints", cluster.getEndpoints())
+                .add("connection_string", cluster.getConnectionString())
                 .add("store", cluster.getStoreUri())
                 .add("directory", directoryOptions.getDirectory());
         if (isSecured) {

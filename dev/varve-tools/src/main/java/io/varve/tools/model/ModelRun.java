@@ -47,7 +47,7 @@ final class ModelRun {
     static RunReport runSeed(long seed, Path directory, Duration duration) {
         ModelRun run = new ModelRun(seed, directory);
         try (LocalCluster cluster = LocalCluster.start(run.settings.toClusterConfig(directory));
-                VarveClient client = VarveClient.connect(cluster.getEndpoints())) {
+                VarveClient client = VarveClient.connect(cluster.getConnectionString())) {
             run.runPhases(cluster, client, duration);
         } catch (RuntimeException | IOException | InterruptedException e) {
             run.report.recordViolation(run.settings.toString(), e);
@@ -91,7 +91,7 @@ final class ModelRun {
     }
 
     private void runLoad(LocalCluster cluster, StoreChecks storeChecks, Duration duration) throws InterruptedException {
-        VarveClient.Builder builder = VarveClient.builder().endpoints(cluster.getEndpoints());
+        VarveClient.Builder builder = VarveClient.builder().endpoints(cluster.getConnectionString());
         if (settings.clientTimeout() != null) {
             builder.timeout(settings.clientTimeout());
         }

@@ -67,7 +67,7 @@ public final class FaultTestRun {
                 .nodeArguments(options.scenario().getNodeArguments())
                 .nodeJvmOptionsByName(this::getJvmOptions);
         try (LocalCluster cluster = LocalCluster.start(config);
-                VarveClient client = VarveClient.connect(cluster.getEndpoints())) {
+                VarveClient client = VarveClient.connect(cluster.getConnectionString())) {
             if (usesProxies()) {
                 network.addNodes(cluster.getNodes());
             }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.varve.localcluster.JavaProcess;
 import io.varve.localcluster.LocalCluster;
 import io.varve.localcluster.ServerProcess;
+import io.varve.protocol.ConnectionString;
 import io.varve.verify.history.Marker;
 import io.varve.verify.history.Recorder;
 import java.nio.file.Path;
@@ -91,7 +92,11 @@ final class WorkerPool {
         Collections.rotate(endpoints, number);
         List<String> arguments = WorkerProcess.formatArguments(
                 options,
-                String.join(",", endpoints),
+                new ConnectionString(
+                                ConnectionString.parse(cluster.getConnectionString())
+                                        .clusterId(),
+                                endpoints)
+                        .toString(),
                 recorderName,
                 historyFile,
                 new SplittableRandom(options.seed()).nextLong() + number);
