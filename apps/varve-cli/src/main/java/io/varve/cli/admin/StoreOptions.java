@@ -20,7 +20,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of commands that read a cluster's store themselves. */
-final class StoreOptions {
+public final class StoreOptions {
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
@@ -31,7 +31,7 @@ final class StoreOptions {
                     "The cluster's object store, which is read without any node. Default: the store that the cluster reports.")
     private @Nullable URI storeUri;
 
-    URI findStoreUri() {
+    public URI findStoreUri() {
         if (storeUri != null) {
             cluster.checkClusterId(() -> openStore(Objects.requireNonNull(storeUri)));
             return storeUri;
@@ -63,7 +63,7 @@ final class StoreOptions {
         }
     }
 
-    static ObjectStore openStore(URI uri) {
+    public static ObjectStore openStore(URI uri) {
         Plugins.prepareStore(uri.toString());
         return ObjectStores.open(uri);
     }

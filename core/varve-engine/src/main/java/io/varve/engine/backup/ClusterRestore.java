@@ -13,9 +13,8 @@ import io.varve.engine.index.Index;
 import io.varve.engine.index.IndexOptions;
 import io.varve.engine.index.IndexWriter;
 import io.varve.engine.index.WriteBatch;
-import io.varve.engine.log.EpochHistory;
 import io.varve.engine.log.EpochId;
-import io.varve.engine.log.Root;
+import io.varve.engine.log.RevisionRecord;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.state.RestoredDatabases;
@@ -190,6 +189,7 @@ public final class ClusterRestore {
                     IndexWriter.getFiles(index.getManifest())
                             .forEach(name -> transfer.requiredKeys().addKey(image.getKey(name)));
                     transfer.requiredKeys().addKey(ShardLayout.getRootKey(image.shard));
+                    transfer.requiredKeys().addKey(RevisionRecord.getKey(image.shard));
                 })
                 .thenCompose(ignored -> writeRoot(
                         new ShardLog(store, image.shard),
@@ -212,20 +212,13 @@ public final class ClusterRestore {
                             root.epoch().number() <= EPOCH_NUMBER,
                             "Shard %s of the destination already has a leader",
                             log.shard());
-                    return log.swapRoot(
-                            new Root(
-                                    epoch,
-                                    "",
-                                    "",
-                                    null,
-                                    List.of(extent),
-                                    manifest,
-                                    EpochHistory.EMPTY,
-                                    root.revision() + 1,
-                                    root.token()),
-                            Priority.BACKGROUND);
+                    return log.swapRoot(root.withRestoredState(epoch, extent, manifest), Priority.BACKGROUND);
                 })
-                .thenAccept(root -> checkState(
-                        root.isPresent(), "Another process is writing shard %s of the destination", log.shard()));
+                .thenCompose(swapped -> swapped.map(root -> RevisionRecord.recordRoot(log, root, Priority.BACKGROUND))
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)))
+                .thenAccept((Boolean isRecorded) -> checkState(
+                        isRecorded,
+                        "Another process is writing '%s' in the destination",
+                        ShardLayout.getRootKey(log.shard())));
     }
 }

@@ -10,6 +10,7 @@ import io.varve.engine.format.StoreIdentity;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.CorruptObjectException;
+import io.varve.engine.store.MigrationMark;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
@@ -39,7 +40,7 @@ import java.util.stream.Stream;
 public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String token) {
     public static final int MAX_SHARD_COUNT = 4096;
 
-    public static final String KEY = "cluster";
+    public static final String KEY = MigrationMark.CLUSTER_KEY;
 
     /** The object that marks a backup. */
     public static final String BACKUP_KEY = "backup";
@@ -65,6 +66,7 @@ public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String 
     public static ClusterFooter.Builder newFooter(ObjectFormat format, int shardCount) {
         return ClusterFooter.newBuilder()
                 .setShardCount(shardCount)
+                .setMigratedFormatVersion(ObjectFormat.FORMAT_VERSION)
                 .setIdentity(StoreIdentity.newBuilder().setClusterId(format.clusterId()));
     }
 
@@ -187,7 +189,7 @@ public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String 
                                 readLowestClock(client)));
     }
 
-    /** Roots are created first, so that a missing root in an initialized store is an error and not an empty shard. */
+    /** Roots and revision records are created first, so that the absence of one in an initialized store is an error. */
     private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount, long creationTimeMillis) {
         ByteString footer = newFooter(client.getFormat(), shardCount)
                 .setCreationTimeMs(creationTimeMillis)
@@ -195,7 +197,7 @@ public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String 
                 .toByteString();
         ByteBuffer object = client.getFormat().encodeObject(KEY, ObjectType.CLUSTER, List.of(), footer);
         return Futures.collectResults(IntStream.range(0, shardCount)
-                        .mapToObj(shard -> new ShardLog(client, shard).createRoot())
+                        .mapToObj(shard -> new ShardLog(client, shard).createShard())
                         .toList())
                 .thenCompose(ignored -> client.createObject(KEY, object, Priority.FOREGROUND))
                 .thenAccept(token -> {});

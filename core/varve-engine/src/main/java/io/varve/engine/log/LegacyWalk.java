@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,12 +35,15 @@ public final class LegacyWalk {
     public record Seal(ShardLayout.Slot slot, int keyCount) {}
 
     private final ShardLog log;
+    private final Predicate<LogSection> filter;
     private final List<LogSection> sections = new ArrayList<>();
     private final List<Seal> seals = new ArrayList<>();
     private LegacyPosition end;
 
-    LegacyWalk(ShardLog log, LegacyPosition start) {
+    /** The walk keeps only the sections that {@code filter} accepts. */
+    LegacyWalk(ShardLog log, LegacyPosition start, Predicate<LogSection> filter) {
         this.log = log;
+        this.filter = filter;
         this.end = start;
     }
 
@@ -49,8 +53,13 @@ public final class LegacyWalk {
                 () -> visitSlots(READ_AHEAD_COUNT, this::readKey), log.store().getEventLoop());
     }
 
-    /** Continues to the next seal, and writes one into each empty key on the way. That stops a running leader (R4). */
-    CompletableFuture<Void> walkToSeal() {
+    /** Continues to the end of the log, and seals it there. That stops a running leader (R4). */
+    CompletableFuture<Void> sealLog() {
+        return walkToGap().thenCompose(ignored -> walkToSeal());
+    }
+
+    /** Continues to the next seal, and writes one into each empty key on the way. */
+    private CompletableFuture<Void> walkToSeal() {
         StoreClient store = log.store();
         int sealCount = seals.size();
         ByteString nextEpoch = new EpochId(
@@ -63,9 +72,9 @@ public final class LegacyWalk {
                         store.getFormat().encodeObject(key, ObjectType.SEAL, List.of(), nextEpoch),
                         Priority.FOREGROUND)
                 .thenCompose(ignored -> readKey(key));
-        int sectionCount = sections.size();
+        long gapPosition = end.getSequence();
         return Futures.repeatWhile(
-                () -> visitSlots(sections.size() == sectionCount ? 1 : READ_AHEAD_COUNT, sealer)
+                () -> visitSlots(end.getSequence() == gapPosition ? 1 : READ_AHEAD_COUNT, sealer)
                         .thenApply(hasMore -> hasMore && seals.size() == sealCount),
                 store.getEventLoop());
     }
@@ -130,11 +139,14 @@ public final class LegacyWalk {
             throw new CorruptObjectException(
                     footer.key(), "is not a segment: it has type " + footer.type() + " and the key count " + keyCount);
         }
-        sections.add(LogSection.newBuilder()
+        LogSection section = LogSection.newBuilder()
                 .setFirstPosition(end.getSequence())
                 .setEndPosition(end.getSequence() + 1)
                 .setRecords(bytes.substring(hasKeyCount ? 2 : 0))
-                .build());
+                .build();
+        if (filter.test(section)) {
+            sections.add(section);
+        }
         end = end.toBuilder()
                 .setSlot(end.getSlot() + 1)
                 .setSequence(end.getSequence() + 1)

@@ -30,7 +30,6 @@ public final class LogReplica {
     private static final long STREAMING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long NEAR_END_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
-    private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int SECTIONS_PER_UPDATE = 16;
 
     /** With a larger section in the tail, an update of several could exceed the size limit of a message. */
@@ -54,7 +53,6 @@ public final class LogReplica {
     private int appliedSectionCount;
 
     private long takenIndexCount;
-    private OptionalLong handoverStartNanos = OptionalLong.empty();
     private OptionalLong lastUpdateNanos = OptionalLong.empty();
 
     /** Creates a replica without a memory limit, for a process that opens few shards at a time. */
@@ -105,7 +103,8 @@ public final class LogReplica {
         Root root = getRoot();
         if (index == null
                 || root.getCheckpoint() != indexRoot.getCheckpoint()
-                || !root.manifest().equals(indexRoot.manifest())) {
+                || !root.manifest().equals(indexRoot.manifest())
+                || !root.descendsFrom(indexRoot.getRootRevision())) {
             index = new Index(
                     log.store(), indexCache, memoryPool, ShardLayout.getShardPrefix(log.shard()), root.manifest());
             appliedSectionCount = 0;
@@ -298,19 +297,6 @@ public final class LogReplica {
     /** Like {@link #isStreaming}, with the time that the eviction of a stalled leader takes. */
     boolean isNearEnd() {
         return hasUpdateWithin(NEAR_END_TIMEOUT_NANOS);
-    }
-
-    /** Declares that the epoch is about to be released to this process. */
-    public void recordHandoverStart() {
-        if (tail.findRelease() == null) {
-            handoverStartNanos = OptionalLong.of(log.store().getEnvironment().nanoTime());
-        }
-    }
-
-    /** Unlike the arrival of an update, this time precedes the release even if this process was paused. */
-    boolean hasRecentHandover() {
-        return handoverStartNanos.isPresent()
-                && log.store().getEnvironment().nanoTime() - handoverStartNanos.getAsLong() < HANDOVER_TIMEOUT_NANOS;
     }
 
     private boolean hasUpdateWithin(long nanos) {

@@ -91,6 +91,21 @@ final class LogTail {
         }
     }
 
+    /**
+     * Like {@link #adoptRoot}, for a root that the revision record has confirmed. It also replaces a root that this process has
+     * derived from an old copy (S16).
+     */
+    void adoptCurrentRoot(Root currentRoot) {
+        if (root != null
+                && !root.descendsFrom(currentRoot.getRootRevision())
+                && !currentRoot.descendsFrom(root.getRootRevision())) {
+            clear();
+            discardedPosition = 0;
+            root = null;
+        }
+        adoptRoot(currentRoot);
+    }
+
     /** Adds a durable section, in any order and any number of times. */
     void addSection(LogSection section) {
         if (isEarly(section)) {

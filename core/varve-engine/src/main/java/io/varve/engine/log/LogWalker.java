@@ -14,6 +14,7 @@ import io.varve.engine.stream.Streams;
 import io.varve.protocol.runtime.Futures;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,7 +46,7 @@ final class LogWalker {
     }
 
     CompletableFuture<Void> refreshRoot() {
-        return log.readCurrentRoot().thenAccept(tail::adoptRoot);
+        return log.readCurrentRoot().thenAccept(tail::adoptCurrentRoot);
     }
 
     /** Reads every section that is durable now. {@code isStreaming} tells whether the leader keeps the tail current. */
@@ -188,35 +189,51 @@ final class LogWalker {
         if (start == null || (legacySeals != null && tail.getEndPosition() >= closedPosition)) {
             return CompletableFuture.completedFuture(null);
         }
-        LegacyWalk walk = new LegacyWalk(log, start);
-        return walk.walkToGap()
-                .thenCompose(ignored -> acceptLegacyWalk(start, walk))
-                .thenCompose(isValid -> {
-                    if (!isValid) {
-                        return readLegacyLog();
-                    }
-                    if (walk.getEnd().getEpoch().getNumber()
-                                    < (root.extents().isEmpty()
-                                            ? root.epoch().number()
-                                            : start.getEpoch().getNumber() + 1)
-                            || walk.getEnd().getSequence() < closedPosition) {
-                        throw new MissingObjectException(walk.getEndKey());
-                    }
-                    if (!root.extents().isEmpty()) {
-                        legacySeals = walk.getSeals();
-                    }
-                    return CompletableFuture.completedFuture(null);
-                });
+        return walkLegacyLog(start, LegacyWalk::walkToGap).thenCompose(result -> {
+            if (result.isEmpty()) {
+                return readLegacyLog();
+            }
+            LegacyWalk walk = result.get();
+            if (walk.getEnd().getEpoch().getNumber()
+                            < (root.extents().isEmpty()
+                                    ? root.epoch().number()
+                                    : start.getEpoch().getNumber() + 1)
+                    || walk.getEnd().getSequence() < closedPosition) {
+                throw new MissingObjectException(walk.getEndKey());
+            }
+            if (!root.extents().isEmpty()) {
+                legacySeals = walk.getSeals();
+            }
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
-    /** Adds the sections of {@code walk}, unless a checkpoint has passed its {@code start} (R6). Returns whether it did. */
-    CompletableFuture<Boolean> acceptLegacyWalk(LegacyPosition start, LegacyWalk walk) {
-        return refreshRoot().thenApply(ignored -> {
-            boolean isValid = Objects.equals(start, tail.getRoot().legacyCheckpoint());
-            if (isValid) {
-                walk.getSections().forEach(tail::addSection);
-            }
-            return isValid;
-        });
+    /** Runs {@code action} on a new walk, and adds its sections. The result is empty if a checkpoint has passed {@code start} (R6). */
+    CompletableFuture<Optional<LegacyWalk>> walkLegacyLog(
+            LegacyPosition start, Function<LegacyWalk, CompletableFuture<Void>> action) {
+        return walkLegacyLog(start, action, memory.newReplay());
+    }
+
+    /** If {@code replay} gets too little memory, the log is read again after a wait for the measured amount. */
+    private CompletableFuture<Optional<LegacyWalk>> walkLegacyLog(
+            LegacyPosition start, Function<LegacyWalk, CompletableFuture<Void>> action, ReplicaMemory.Replay replay) {
+        LegacyWalk walk = new LegacyWalk(
+                log,
+                start,
+                section -> section.getFirstPosition() >= tail.getEndPosition() && replay.tryAddSection(section));
+        return action.apply(walk)
+                .thenCompose(ignored -> refreshRoot())
+                .thenApply(ignored -> {
+                    boolean isValid = Objects.equals(start, tail.getRoot().legacyCheckpoint());
+                    if (isValid && replay.isComplete()) {
+                        walk.getSections().forEach(tail::addSection);
+                    }
+                    return Optional.of(walk).filter(valid -> isValid);
+                })
+                .whenComplete((result, error) -> replay.release())
+                .thenCompose(result -> result.isEmpty() || replay.isComplete()
+                        ? CompletableFuture.completedFuture(result)
+                        : replay.awaitRetry(log.store().getEventLoop())
+                                .thenCompose(retry -> walkLegacyLog(start, LegacyWalk::walkToGap, retry)));
     }
 }

@@ -8,6 +8,7 @@ import io.varve.engine.format.LogSection;
 import io.varve.engine.stream.StreamLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param legacyCheckpoint where the log starts, if that is in a log of format version 1
  * @param extents the rest of the log after the checkpoint (S2). All but the last are closed
  * @param revision increases with each swap, so that no content repeats (R2)
+ * @param ancestors the last root of each earlier epoch that the revision record may still name, oldest first (S16)
  * @param token the store's version token of this revision or, before a swap, of the revision that it replaces
  */
 public record Root(
@@ -27,10 +29,20 @@ public record Root(
         IndexManifest manifest,
         EpochHistory history,
         long revision,
+        List<RootRevision> ancestors,
         String token) {
     /** The root of a new shard. */
     static final Root INITIAL = new Root(
-            EpochId.INITIAL, "", "", null, List.of(), IndexManifest.getDefaultInstance(), EpochHistory.EMPTY, 0, "");
+            EpochId.INITIAL,
+            "",
+            "",
+            null,
+            List.of(),
+            IndexManifest.getDefaultInstance(),
+            EpochHistory.EMPTY,
+            0,
+            List.of(),
+            "");
 
     /** Returns the log position up to which the index files and the packs hold everything. */
     public long getCheckpoint() {
@@ -38,6 +50,28 @@ public record Root(
             return legacyCheckpoint.getSequence();
         }
         return extents.isEmpty() ? 0 : extents.get(0).getFirstPosition();
+    }
+
+    RootRevision getRootRevision() {
+        return new RootRevision(epoch, revision);
+    }
+
+    /**
+     * Returns whether this is the root {@code other}, or descends from it. An epoch before the listed ancestors counts, because
+     * it is dropped from the list only after the revision record has passed it.
+     */
+    boolean descendsFrom(RootRevision other) {
+        EpochId firstEpoch = ancestors.isEmpty() ? epoch : ancestors.get(0).epoch();
+        return getRootRevision().includes(other)
+                || (other.epoch().number() < firstEpoch.number() && other.revision() < revision)
+                || ancestors.stream().anyMatch(ancestor -> ancestor.includes(other));
+    }
+
+    /** Returns the ancestors of a successor of this root, given that the revision record has named {@code recordedEpoch}. */
+    private List<RootRevision> listLineage(EpochId recordedEpoch) {
+        return Stream.concat(ancestors.stream(), Stream.of(getRootRevision()))
+                .filter(ancestor -> ancestor.epoch().number() >= recordedEpoch.number())
+                .toList();
     }
 
     /** Returns whether the log needs a zonal stream of an earlier epoch, which may have lost a zone. */
@@ -73,11 +107,26 @@ public record Root(
                 .setFirstSlot(slot)
                 .build();
         return new Root(
-                epoch, leaderId, leaderAddress, null, List.of(extent), newManifest, history, revision + 1, token);
+                epoch,
+                leaderId,
+                leaderAddress,
+                null,
+                List.of(extent),
+                newManifest,
+                history,
+                revision + 1,
+                ancestors,
+                token);
     }
 
     /** Returns the next revision, in which the open extent is closed before {@code endSlot} and {@code next} follows it. */
-    Root withLeader(EpochId newEpoch, String newLeaderId, String newLeaderAddress, long endSlot, LogExtent next) {
+    Root withLeader(
+            EpochId newEpoch,
+            String newLeaderId,
+            String newLeaderAddress,
+            long endSlot,
+            LogExtent next,
+            EpochId recordedEpoch) {
         List<LogExtent> newExtents = new ArrayList<>(extents);
         if (!newExtents.isEmpty()) {
             LogExtent last = newExtents.remove(newExtents.size() - 1);
@@ -95,11 +144,51 @@ public record Root(
                 manifest,
                 history.withEpoch(newEpoch, next.getFirstPosition()),
                 revision + 1,
+                listLineage(recordedEpoch),
+                token);
+    }
+
+    /** Returns the next revision, which has no leader and holds only the state of a backup. */
+    public Root withRestoredState(EpochId newEpoch, LogExtent extent, IndexManifest newManifest) {
+        return new Root(
+                newEpoch,
+                "",
+                "",
+                null,
+                List.of(extent),
+                newManifest,
+                EpochHistory.EMPTY,
+                revision + 1,
+                listLineage(EpochId.INITIAL),
+                token);
+    }
+
+    /** Returns the next revision, with the same content. */
+    Root withNextRevision() {
+        return new Root(
+                epoch,
+                leaderId,
+                leaderAddress,
+                legacyCheckpoint,
+                extents,
+                manifest,
+                history,
+                revision + 1,
+                ancestors,
                 token);
     }
 
     Root withToken(String newToken) {
         return new Root(
-                epoch, leaderId, leaderAddress, legacyCheckpoint, extents, manifest, history, revision, newToken);
+                epoch,
+                leaderId,
+                leaderAddress,
+                legacyCheckpoint,
+                extents,
+                manifest,
+                history,
+                revision,
+                ancestors,
+                newToken);
     }
 }

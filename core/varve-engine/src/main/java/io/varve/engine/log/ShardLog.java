@@ -1,5 +1,6 @@
 package io.varve.engine.log;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.varve.engine.format.IndexManifest;
 import io.varve.engine.format.ReplicatedRoot;
@@ -7,6 +8,7 @@ import io.varve.engine.format.ReplicationUpdate;
 import io.varve.engine.format.RootFooter;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.Footer;
+import io.varve.engine.store.MigrationMark;
 import io.varve.engine.store.MissingObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
@@ -32,9 +34,9 @@ public record ShardLog(StoreClient store, int shard) {
                 .thenApply(root -> root.orElseThrow(() -> new MissingObjectException(getRootKey())));
     }
 
-    /** Like {@link #readRoot}, but fails if the store holds an old copy of the root (S16). */
+    /** Like {@link #readRoot}, but fails if the root is an old copy, or its revision record is lost (S16). */
     public CompletableFuture<Root> readCurrentRoot() {
-        return checkRoot(readRoot(), RevisionRecord.readRecord(this, Priority.FOREGROUND));
+        return checkRoot(readRoot(), readRequiredRecord());
     }
 
     /**
@@ -43,25 +45,41 @@ public record ShardLog(StoreClient store, int shard) {
      */
     public CompletableFuture<Root> readRecordedRoot() {
         CompletableFuture<Root> rootRead = readRoot();
-        CompletableFuture<RevisionRecord> recordRead = RevisionRecord.readRecord(this, Priority.FOREGROUND);
+        CompletableFuture<RevisionRecord> recordRead = readRequiredRecord();
         return checkRoot(rootRead, recordRead)
                 .thenCompose(root -> recordRead
-                        .thenCompose(record -> record.raiseTo(this, root.revision(), Priority.BACKGROUND))
-                        .thenApply(ignored -> root));
+                        .thenCompose(record -> record.raiseTo(this, root, Priority.BACKGROUND))
+                        .thenCompose(isRecorded ->
+                                isRecorded ? CompletableFuture.completedFuture(root) : readRecordedRoot()));
+    }
+
+    /** Only a store of an earlier release may lack the record, until its migration is complete. */
+    private CompletableFuture<RevisionRecord> readRequiredRecord() {
+        return RevisionRecord.readRecord(this, Priority.FOREGROUND)
+                .thenCompose(record -> record.isAbsent()
+                        ? MigrationMark.readIsMigrated(store)
+                                .thenCompose(isMigrated ->
+                                        isMigrated ? readMigratedRecord() : CompletableFuture.completedFuture(record))
+                        : CompletableFuture.completedFuture(record));
+    }
+
+    private CompletableFuture<RevisionRecord> readMigratedRecord() {
+        return RevisionRecord.readRecord(this, Priority.FOREGROUND).thenApply(record -> {
+            if (record.isAbsent()) {
+                throw RevisionRecord.newAbsenceException(shard);
+            }
+            return record;
+        });
     }
 
     private CompletableFuture<Root> checkRoot(
             CompletableFuture<Root> rootRead, CompletableFuture<RevisionRecord> recordRead) {
         return recordRead.thenCompose(record -> rootRead
                 // Only a read that starts after the record's can prove that the root is behind it.
-                .thenCompose(root -> root.revision() < record.revision() ? readRoot() : rootRead)
+                .thenCompose(root -> record.isAncestorOf(root) ? rootRead : readRoot())
                 .thenApply(root -> {
-                    if (root.revision() < record.revision()) {
-                        throw new CorruptObjectException(
-                                getRootKey(),
-                                "is an old copy: it has revision " + root.revision() + ", but '"
-                                        + RevisionRecord.getKey(shard) + "' records revision "
-                                        + record.revision());
+                    if (!record.isAncestorOf(root)) {
+                        throw record.newOldRootException(shard, root);
                     }
                     return root;
                 }));
@@ -81,6 +99,22 @@ public record ShardLog(StoreClient store, int shard) {
     public CompletableFuture<Void> createRoot() {
         return store.createObject(getRootKey(), encodeRoot(Root.INITIAL), Priority.FOREGROUND)
                 .thenAccept(token -> {});
+    }
+
+    /** Creates the initial root and its revision record, unless they exist. */
+    public CompletableFuture<Void> createShard() {
+        return CompletableFuture.allOf(
+                createRoot(), RevisionRecord.ABSENT.raiseTo(this, Root.INITIAL, Priority.FOREGROUND));
+    }
+
+    /** Creates the revision record from the stored root, if it is absent. Returns whether it was. */
+    public CompletableFuture<Boolean> repairRevisionRecord() {
+        return RevisionRecord.readRecord(this, Priority.FOREGROUND)
+                .thenCompose(record -> record.isAbsent()
+                        ? readRoot()
+                                .thenCompose(root -> record.raiseTo(this, root, Priority.FOREGROUND))
+                                .thenApply(ignored -> true)
+                        : CompletableFuture.completedFuture(false));
     }
 
     /** Replaces the previous revision of {@code root}. The result is empty if the store holds another writer's root. */
@@ -113,6 +147,9 @@ public record ShardLog(StoreClient store, int shard) {
                 ObjectFormat.parseMessage(key, manifest, IndexManifest.parser()),
                 new EpochHistory(message.getHistoryList()),
                 message.getRevision(),
+                message.getAncestorsList().stream()
+                        .map(RootRevision::fromMessage)
+                        .toList(),
                 object.token());
     }
 
@@ -125,6 +162,7 @@ public record ShardLog(StoreClient store, int shard) {
                 .addAllExtents(root.extents())
                 .addAllHistory(root.history().entries())
                 .setRevision(root.revision())
+                .addAllAncestors(Lists.transform(root.ancestors(), RootRevision::toMessage))
                 .setBodyChecksum(ObjectFormat.computeChecksum(body));
         if (root.legacyCheckpoint() != null) {
             footer.setLegacyCheckpoint(root.legacyCheckpoint());

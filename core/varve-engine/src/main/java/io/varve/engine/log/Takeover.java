@@ -62,28 +62,18 @@ public final class Takeover {
         return Optional.ofNullable(revisionRecord);
     }
 
-    private CompletableFuture<RevisionRecord> readRevisionRecord() {
-        return RevisionRecord.readRecord(log, Priority.FOREGROUND).thenApply(record -> {
+    /** S16: a standby has not read the root, and its swap would succeed on an old copy of the one that it knows. */
+    private CompletableFuture<Void> checkRoot() {
+        return RevisionRecord.readRecord(log, Priority.FOREGROUND).thenCompose(record -> {
             revisionRecord = record;
-            return record;
+            return !record.isAbsent() && record.isAncestorOf(tail.getRoot())
+                    ? CompletableFuture.completedFuture(null)
+                    : walker.refreshRoot();
         });
     }
 
-    /** S16: a standby has not read the root, and its swap would succeed on an old copy of the one that it knows. */
-    private CompletableFuture<Void> checkRoot() {
-        return readRevisionRecord()
-                .thenCompose(record -> record.revision() > tail.getRoot().revision()
-                        ? walker.refreshRoot()
-                        : CompletableFuture.completedFuture(null));
-    }
-
-    /** The target of a prompt handover has just received the root from its leader, so no commit waits for the check. */
-    private CompletableFuture<Void> checkReleasedRoot() {
-        if (replica.hasRecentHandover()) {
-            readRevisionRecord();
-            return CompletableFuture.allOf();
-        }
-        return checkRoot();
+    private EpochId getRecordedEpoch() {
+        return findRevisionRecord().map(RevisionRecord::epoch).orElse(EpochId.INITIAL);
     }
 
     private boolean isReleased() {
@@ -119,7 +109,7 @@ public final class Takeover {
         }
         streams.scheduleCollection(extent.getStreamId());
         LogSection release = tail.findRelease();
-        CompletableFuture<Void> releaseCheck = release == null ? CompletableFuture.allOf() : checkReleasedRoot();
+        CompletableFuture<Void> releaseCheck = release == null ? CompletableFuture.allOf() : checkRoot();
         return walker.readClosedExtents(root)
                 .thenCompose(ignored ->
                         release == null ? sealExtent(extent) : releaseCheck.thenApply(checked -> release.getSlot() + 1))
@@ -138,11 +128,8 @@ public final class Takeover {
     }
 
     private CompletableFuture<Optional<StreamWriter>> sealLegacyLog(EpochId endedEpoch, LegacyPosition start) {
-        LegacyWalk walk = new LegacyWalk(log, start);
-        return walk.walkToGap()
-                .thenCompose(ignored -> walk.walkToSeal())
-                .thenCompose(ignored -> walker.acceptLegacyWalk(start, walk))
-                .thenCompose(isValid -> isValid ? publishEpoch(endedEpoch, 0) : restart());
+        return walker.walkLegacyLog(start, LegacyWalk::sealLog)
+                .thenCompose(walk -> walk.isPresent() ? publishEpoch(endedEpoch, 0) : restart());
     }
 
     /** The tail holds all of {@code endedEpoch}. The new root keeps the checkpoint of the one that it replaces. */
@@ -175,7 +162,7 @@ public final class Takeover {
                             .setFirstPosition(tail.getEndPosition())
                             .build();
                     return log.swapRoot(
-                                    root.withLeader(epoch, nodeId, nodeAddress, endSlot, extent),
+                                    root.withLeader(epoch, nodeId, nodeAddress, endSlot, extent, getRecordedEpoch()),
                                     replica.isNearEnd() ? Priority.CRITICAL : Priority.FOREGROUND)
                             .thenCompose(swapped -> swapped.map(CompletableFuture::completedFuture)
                                     .orElseGet(log::readCurrentRoot))

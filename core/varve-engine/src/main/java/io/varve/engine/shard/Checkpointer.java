@@ -71,8 +71,11 @@ final class Checkpointer implements Sweeper.Checkpoints {
         long revision = root.revision();
         long checkpoint = root.getCheckpoint();
         if (recordedRevision < revision && revisionWrite.isDone()) {
-            revisionWrite = RevisionRecord.raiseRevision(epoch.getLog(), revision, Priority.BACKGROUND)
-                    .thenRun(() -> {
+            revisionWrite = RevisionRecord.recordRoot(epoch.getLog(), root, Priority.BACKGROUND)
+                    .thenAccept(isRecorded -> {
+                        if (!isRecorded) {
+                            throw epoch.end(RevisionGate.FOREIGN_RECORD_REASON);
+                        }
                         recordedRevision = revision;
                         epoch.getWriter().recordCheckpoint(checkpoint);
                     });

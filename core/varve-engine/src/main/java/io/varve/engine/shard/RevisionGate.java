@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import io.varve.engine.flow.AdmissionQueue;
 import io.varve.engine.log.RevisionRecord;
+import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.Priority;
 import io.varve.protocol.Failures;
@@ -14,20 +15,23 @@ import java.util.concurrent.TimeUnit;
  * of the root that lacks the epoch (S16). Confined to the shard's event loop.
  */
 final class RevisionGate {
+    static final String FOREIGN_RECORD_REASON = "the revision record names another epoch";
+
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private final Epoch epoch;
     private final ShardLog log;
-    private final long revision;
+    private final Root root;
     private final CompletableFuture<Void> waitEnded = new CompletableFuture<>();
     private final CompletableFuture<Void> recorded = new CompletableFuture<>();
 
-    /** The store client of {@code log} closes when the epoch ends. */
-    RevisionGate(ShardLog log, EpochStart start) {
-        this.log = log;
-        this.revision = start.root().revision();
+    RevisionGate(Epoch epoch, EpochStart start) {
+        this.epoch = epoch;
+        this.log = epoch.getLog();
+        this.root = start.root();
         log.store().getEventLoop().schedule(AdmissionQueue.MAX_WAIT_NANOS, this::close);
         observeWrite(start.revisionRecord()
-                .map(record -> record.raiseTo(log, revision, Priority.CRITICAL))
+                .map(record -> record.raiseTo(log, root, Priority.CRITICAL))
                 .orElseGet(this::raiseRevision));
     }
 
@@ -55,15 +59,18 @@ final class RevisionGate {
         waitEnded.complete(null);
     }
 
-    private CompletableFuture<Void> raiseRevision() {
-        return RevisionRecord.raiseRevision(log, revision, Priority.UNHEDGED);
+    private CompletableFuture<Boolean> raiseRevision() {
+        return RevisionRecord.recordRoot(log, root, Priority.UNHEDGED);
     }
 
-    private void observeWrite(CompletableFuture<Void> write) {
-        write.whenComplete((ignored, error) -> {
-            if (error == null) {
+    private void observeWrite(CompletableFuture<Boolean> write) {
+        write.whenComplete((isRecorded, error) -> {
+            if (error == null && isRecorded) {
                 recorded.complete(null);
                 waitEnded.complete(null);
+            } else if (error == null) {
+                // The write can complete inside the constructor, before the shard knows its leader.
+                log.store().getEventLoop().execute(() -> epoch.end(FOREIGN_RECORD_REASON));
             } else if (!log.store().isClosed()) {
                 log.store().getEventLoop().schedule(RETRY_DELAY_NANOS, () -> observeWrite(raiseRevision()));
             }

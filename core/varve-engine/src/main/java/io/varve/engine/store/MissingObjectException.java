@@ -5,4 +5,8 @@ public final class MissingObjectException extends CorruptObjectException {
     public MissingObjectException(String key) {
         super(key, "is referenced but does not exist");
     }
+
+    public MissingObjectException(String key, String advice) {
+        super(key, "does not exist; " + advice);
+    }
 }

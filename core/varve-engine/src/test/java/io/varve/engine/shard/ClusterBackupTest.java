@@ -317,7 +317,7 @@ class ClusterBackupTest {
 
         assertThatThrownBy(() -> source.environment.await(restore))
                 .hasMessageContaining("A node has created a cluster");
-        assertThat(readObjects(destination)).containsOnlyKeys("cluster", "shards/0/root");
+        assertThat(readObjects(destination)).containsOnlyKeys("cluster", "shards/0/root", "revisions/0");
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
-import io.varve.engine.log.RevisionRecord;
 import io.varve.engine.shard.ShardFixture.TestNode;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.runtime.EventLoop;
@@ -60,12 +59,7 @@ class FsckTest {
             ByteString original = ByteString.copyFrom(fixture.readObject(key));
             fixture.store.delete(List.of(key)).join();
             FsckReport report = checkStore();
-            if (key.startsWith(RevisionRecord.KEY_PREFIX)) {
-                // A store of an earlier release has none.
-                assertThat(report.findings()).isEmpty();
-            } else {
-                assertDamage(report, FsckReport.Kind.MISSING, key);
-            }
+            assertDamage(report, FsckReport.Kind.MISSING, key);
             missingBlockCount += report.missingBlockCount();
             // An index file can begin with sections that a merge has replaced.
             int firstOffset = key.contains("/index/") ? original.size() - ObjectFormat.TRAILER_BYTES : 0;

@@ -2,10 +2,10 @@ package io.varve.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Preconditions;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.fsck.Fsck;
 import io.varve.engine.fsck.FsckReport;
+import io.varve.engine.identity.StoreMigration;
 import io.varve.engine.index.IndexOptions;
 import io.varve.engine.stream.WritePolicy;
 import io.varve.protocol.v1.EstimateRelease;
@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens a store that release 0.1.0 left in a crash. It has the keyed commits {@code job-0} to {@code job-41}, the fenced key
@@ -42,7 +41,7 @@ class MigrationTest {
             ShardFixture fixture =
                     new ShardFixture(2, EngineOptions.DEFAULT.withCheckpointInterval(Duration.ofMillis(100)), objects);
             ShardFixture.TestNode crashed = fixture.startNode();
-            crashed.startTakeover();
+            startMigration(crashed).thenCompose(ignored -> crashed.startTakeover());
             int minRequestCount = requestCount;
             fixture.environment.runUntil(
                     () -> crashed.connection.getRequestCount() > minRequestCount, Duration.ofMinutes(1));
@@ -51,27 +50,30 @@ class MigrationTest {
             isMigrated = fixture.readRoot().legacyCheckpoint() == null;
 
             assertThat(fixture.startNode().readLatestVersion()).isEqualTo(COMMIT_COUNT);
+            fixture.environment.await(startMigration(fixture.startNode()));
             verifyState(fixture, fixture.startLeader());
         }
     }
 
+    /** The segments of format version 1 declare nothing, and a crash with pipelined writes leaves the same objects. */
     @Test
-    @ExpectedToFail(
-            value = "A crash with pipelined writes leaves the same objects",
-            withExceptions = AssertionError.class)
-    void refusesLogThatLostASegmentBeforeItsMigration() throws IOException {
+    void endsLogAtSegmentThatWasLostBeforeItsMigration() throws IOException {
         Map<String, byte[]> objects = new HashMap<>(ShardFixture.readArchive("crashed-0.1.0.zip"));
         Objects.requireNonNull(objects.remove("shards/0/log/2-5b49c60fe8ae749a/0/34-1"));
         ShardFixture fixture = new ShardFixture(2, EngineOptions.DEFAULT, objects);
+        fixture.environment.await(startMigration(fixture.startNode()));
 
-        CompletableFuture<?> takeover = fixture.startNode().startTakeover();
-        fixture.environment.runFor(Duration.ofSeconds(10));
+        ShardFixture.TestNode leader = fixture.startLeader();
 
-        assertThat(takeover).isCompletedExceptionally();
+        long version = leader.readLatestVersion();
+        assertThat(version).isBetween(1L, COMMIT_COUNT - 1L);
+        assertThat(leader.readTable(version))
+                .isEqualTo(IntStream.range(0, (int) version)
+                        .mapToObj(index -> "block-" + index)
+                        .toList());
     }
 
     @Test
-    @ExpectedToFail(value = "Such a log is charged after its last segment", withExceptions = AssertionError.class)
     void chargesSegmentsWhileItReadsThem() throws IOException {
         ShardFixture fixture =
                 new ShardFixture(2, EngineOptions.DEFAULT, ShardFixture.readArchive("crashed-0.1.0.zip"));
@@ -82,7 +84,7 @@ class MigrationTest {
         CompletableFuture<?> takeover = node.startTakeover();
         fixture.environment.runFor(Duration.ofSeconds(5));
 
-        Preconditions.checkState(!takeover.isDone(), "The takeover did not read the held slot");
+        assertThat(takeover).isNotDone();
         assertThat(pool.getUsedBytes(MemoryPool.Stage.REPLICAS)).isPositive();
     }
 
@@ -130,6 +132,10 @@ class MigrationTest {
         assertThat(leader.getUsage().getStoredBytes())
                 .isPositive()
                 .isEqualTo(scan.getReleaseEstimate().getStoredBytes());
+    }
+
+    private static CompletableFuture<Void> startMigration(ShardFixture.TestNode node) {
+        return StoreMigration.migrateStore(node.client, node.streams, 1);
     }
 
     private static void verifyState(ShardFixture fixture, ShardFixture.TestNode leader) {

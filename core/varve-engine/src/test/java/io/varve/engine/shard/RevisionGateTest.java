@@ -22,6 +22,8 @@ class RevisionGateTest {
         ShardFixture.TestNode predecessor = fixture.startLeaderWithDatabase();
         transaction = new TestTransaction(fixture, predecessor);
         fixture.environment.await(predecessor.shard.stepDown());
+        // Before it trims its stream, the predecessor would record the new root too.
+        predecessor.connection.holdRequests("put revisions/.*");
         leader = fixture.startNode();
         leader.connection.holdRequests("put revisions/.*");
         fixture.environment.await(leader.startTakeover());

@@ -205,7 +205,7 @@ final class ShardFixture {
         final Streams streams;
         TestNode standby;
 
-        private final StoreClient client;
+        final StoreClient client;
 
         private TestNode(String id, MemoryPool memoryPool, Environment nodeEnvironment) {
             client = new StoreClient(connection, format, nodeEnvironment);

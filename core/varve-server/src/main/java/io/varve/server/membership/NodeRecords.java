@@ -23,8 +23,13 @@ public final class NodeRecords {
         if (!NODE_ID.matcher(nodeId).matches()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return store.readFooter(Heartbeat.KEY_PREFIX + nodeId, Heartbeat.RECORD_SUFFIX_BYTES, Priority.FOREGROUND)
-                .thenApply(stored -> stored.map(footer -> footer.parse(ObjectType.NODE, NodeRecord.parser()))
-                        .filter(record -> record.getNode().getProtocolVersion() == ProtocolVersion.CURRENT));
+        return readAnyRecord(store, Heartbeat.KEY_PREFIX + nodeId)
+                .thenApply(stored ->
+                        stored.filter(record -> record.getNode().getProtocolVersion() == ProtocolVersion.CURRENT));
+    }
+
+    static CompletableFuture<Optional<NodeRecord>> readAnyRecord(StoreClient store, String key) {
+        return store.readFooter(key, Heartbeat.RECORD_SUFFIX_BYTES, Priority.FOREGROUND)
+                .thenApply(stored -> stored.map(footer -> footer.parse(ObjectType.NODE, NodeRecord.parser())));
     }
 }

@@ -185,6 +185,10 @@ final class StreamInvariants {
     void checkRoot(int shard, RootFooter root) {
         RootFooter previous = getRoot(shard);
         roots.put(shard, root);
+        // A migration swaps the root of a shard that has never had a leader.
+        if (root.getEpoch().getNumber() == 0) {
+            return;
+        }
         LogExtent extent = root.getExtents(root.getExtentsCount() - 1);
         String description = "The root " + Message.formatProto(root) + " of shard " + shard;
         if (extent.getFirstSlot() > getStream(extent.getStreamId()).firstEmptySlot) {

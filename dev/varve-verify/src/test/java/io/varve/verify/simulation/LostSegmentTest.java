@@ -9,6 +9,7 @@ import io.varve.engine.log.ShardLog;
 import io.varve.engine.shard.Leadership;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamRecord;
+import io.varve.engine.stream.StreamWriter;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
@@ -55,14 +56,15 @@ final class LostSegmentTest extends StreamTestBase {
 
     @Test
     void recordRevealsLossOfSegmentThatLaterOnesOvertook() {
-
-        LogExtent extent = readExtent();
-        String slowKey = StreamLayout.getSlotKey(extent.getStreamId(), extent.getFirstSlot());
+        StreamWriter writer = environment.await(first.streams.openWriter());
+        environment.runUntil(() -> writer.getOldestWriteNanos().isEmpty(), Duration.ofSeconds(1));
+        String slowKey = StreamLayout.getSlotKey(writer.getStreamId(), writer.getDurableSlot());
         first.connection.holdRequests("put .*/index/.*|put " + slowKey + "(-.*)?");
         CompletableFuture<Response> slowCommit = first.startCommit(0);
         environment.runFor(Duration.ofMillis(50));
         CompletableFuture<Response> laterCommit = first.startCommit(0);
         runSeconds(20);
+        assertThat(slowCommit).isNotDone();
         List<String> laterKeys = listSegmentKeys();
         first.connection.releaseRequests("put log/.*");
         first.holdCheckpoints();

@@ -9,10 +9,8 @@ import io.varve.engine.log.ShardLog;
 import io.varve.engine.shard.Leadership;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.v1.FailureCode;
-import io.varve.storage.ByteRange;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -42,16 +40,19 @@ final class OldCopyTest extends StreamTestBase {
 
     @Test
     void rootOfReleasedEpochIsRefusedByTargetOfDelayedHandover() {
-        prepareHandover();
+        environment.await(reader.shards.get(0).warmUp());
 
         verifyStandbyRefusesRootOfEarlierEpoch(/* isReleased= */ true, /* delaySeconds= */ 2);
     }
 
-    void prepareHandover() {
+    @Test
+    void rootOfReleasedEpochIsRefusedByTargetOfPromptHandover() {
         environment.await(reader.shards.get(0).warmUp());
+
+        verifyStandbyRefusesRootOfEarlierEpoch(/* isReleased= */ true, /* delaySeconds= */ 1);
     }
 
-    void verifyStandbyRefusesRootOfEarlierEpoch(boolean isReleased, int delaySeconds) {
+    private void verifyStandbyRefusesRootOfEarlierEpoch(boolean isReleased, int delaySeconds) {
         ByteBuffer oldRoot = readObject(ROOT_KEY);
         environment.await(first.shards.get(0).encodeLogTail()).forEachRemaining(reader.shards.get(0)::applyUpdate);
         if (isReleased) {
@@ -115,14 +116,5 @@ final class OldCopyTest extends StreamTestBase {
         Host successor = new Host("successor");
         successor.takeOver(0);
         assertThat(successor.commitBlock(0)).isEqualTo(2);
-    }
-
-    ByteBuffer readObject(String key) {
-        return objects.get(key, ByteRange.all()).join().orElseThrow().bytes();
-    }
-
-    void replaceObject(String key, ByteBuffer bytes) {
-        objects.delete(List.of(key)).join();
-        objects.putIfAbsent(key, bytes).join();
     }
 }

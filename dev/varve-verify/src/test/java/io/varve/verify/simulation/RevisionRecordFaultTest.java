@@ -1,8 +1,13 @@
 package io.varve.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.engine.fsck.Fsck;
+import io.varve.engine.fsck.FsckReport;
+import io.varve.engine.identity.RevisionRepair;
 import io.varve.engine.log.RevisionRecord;
+import io.varve.engine.log.ShardLog;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
@@ -101,6 +106,78 @@ class RevisionRecordFaultTest implements Scenario {
     }
 
     @Test
+    void oldRootOmitsNoCommitAfterLossOfRevisionRecord() {
+        commitAndTrim();
+        loseRevisionRecord();
+
+        assertOldRootOmitsNoCommit();
+    }
+
+    @Test
+    void lostRevisionRecordStopsItsShardUntilARepair() {
+        commitAndTrim();
+        scenario.first.process.kill();
+        loseRevisionRecord();
+
+        assertThatThrownBy(() -> scenario.second.takeOver(0))
+                .hasMessageContaining("'" + REVISION_KEY + "' does not exist")
+                .hasMessageContaining("varve store repair");
+        assertThat(scenario.environment
+                        .await(Fsck.checkStore(scenario.objects, scenario.environment))
+                        .findings())
+                .extracting(FsckReport.Finding::key)
+                .containsExactly(REVISION_KEY);
+
+        assertThat(scenario.environment.await(
+                        RevisionRepair.createMissingRecords(scenario.objects, scenario.environment)))
+                .containsExactly(0);
+        scenario.second.takeOver(0);
+        assertThat(scenario.second.commitBlock(0)).isEqualTo(2);
+        scenario.second.process.kill();
+        assertOldRootOmitsNoCommit();
+    }
+
+    @Test
+    void successorCreatesRevisionRecordThatVanishesDuringItsSwap() {
+        scenario.first.process.kill();
+        scenario.second.connection.holdRequests("put " + REVISION_KEY + "|put .*/index/.*");
+        scenario.second.takeOver(0);
+        scenario.runSeconds(2);
+        loseRevisionRecord();
+        scenario.second.connection.releaseRequests();
+        scenario.second.holdCheckpoints();
+
+        scenario.runSeconds(15);
+
+        assertThat(scenario.second.commitBlock(0)).isOne();
+        scenario.second.process.kill();
+        assertOldRootOmitsNoCommit();
+    }
+
+    @Test
+    void shardRecoversAfterSeveralUnrecordedEpochs() {
+        commitAndTrim();
+        scenario.first.process.kill();
+        for (int index = 0; index < 3; index++) {
+            StreamTestBase.Host host = scenario.new Host("unrecorded-" + index);
+            host.connection.holdRequests("put " + REVISION_KEY);
+            host.takeOver(0);
+            host.process.kill();
+        }
+        assertThat(scenario.awaitVersion(scenario.reader.startStoreRead(0))).isOne();
+
+        scenario.second.takeOver(0);
+        assertThat(scenario.second.commitBlock(0)).isEqualTo(2);
+        scenario.reader.takeOver(0);
+
+        assertThat(scenario.environment
+                        .await(new ShardLog(scenario.reader.store, 0).readCurrentRoot())
+                        .ancestors())
+                .as("the ancestors, without those that the record has passed")
+                .hasSize(1);
+    }
+
+    @Test
     void unrecordedCheckpointOfSuccessorTrimsNoCommit() {
         verifyUnrecordedCheckpoint(/* isReleased= */ true);
     }
@@ -132,7 +209,7 @@ class RevisionRecordFaultTest implements Scenario {
         scenario.checkInvariants();
     }
 
-    void loseRevisionRecord() {
+    private void loseRevisionRecord() {
         scenario.objects.delete(List.of(REVISION_KEY)).join();
     }
 
@@ -146,12 +223,12 @@ class RevisionRecordFaultTest implements Scenario {
                         request -> request.key().equals(REVISION_KEY));
     }
 
-    void commitAndTrim() {
+    private void commitAndTrim() {
         scenario.first.commitBlock(0);
         scenario.runSeconds(30);
     }
 
-    void assertOldRootOmitsNoCommit() {
+    private void assertOldRootOmitsNoCommit() {
         scenario.first.process.kill();
         scenario.replaceObject(OldCopyTest.ROOT_KEY, oldRoot);
 

@@ -27,18 +27,21 @@ import io.varve.protocol.v1.Response;
 import io.varve.server.NodeOptions;
 import io.varve.simulator.LatencyModel;
 import io.varve.simulator.LatencyProfile;
+import io.varve.storage.ByteRange;
 import io.varve.storage.ForwardingObjectStore;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.StoreConnection;
 import io.varve.testkit.VirtualEnvironment;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
@@ -103,6 +106,15 @@ abstract class StreamTestBase implements Scenario {
                 .toList();
     }
 
+    ByteBuffer readObject(String key) {
+        return objects.get(key, ByteRange.all()).join().orElseThrow().bytes();
+    }
+
+    void replaceObject(String key, ByteBuffer bytes) {
+        objects.delete(List.of(key)).join();
+        objects.putIfAbsent(key, bytes).join();
+    }
+
     long awaitVersion(CompletableFuture<Response> reply) {
         Response response = environment.await(reply);
         assertThat(response.hasFailure()).as("%s", response).isFalse();
@@ -141,13 +153,18 @@ abstract class StreamTestBase implements Scenario {
         }
 
         Host(String name, List<String> logStores) {
+            this(name, logStores, UnaryOperator.identity());
+        }
+
+        /** {@code decorator} wraps the connection to the main store. */
+        Host(String name, List<String> logStores, UnaryOperator<ObjectStore> decorator) {
             process = cluster.startProcess(name);
             connection = cluster.getStore().connect(process);
             zoneConnections = zones.getStores().stream()
                     .map(zone -> zone.connect(process))
                     .toList();
             store = new StoreClient(
-                    connection,
+                    decorator.apply(connection),
                     format,
                     process.getEnvironment(),
                     ZoneOpener.forStore(

@@ -5,22 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.engine.log.RevisionRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store refuses the revision record of shard 0, while shard 1 has a failover. */
 final class UnwritableRevisionRecordTest extends StreamTestBase {
+    /** A collector cannot know which streams the earlier roots of shard 0 name until the record excludes those (S16). */
     @Test
-    @ExpectedToFail(
-            value = "A collector does not know which streams an unrecorded root's predecessors name (S16)",
-            withExceptions = AssertionError.class)
-    void endedStreamOfAnotherShardIsDeletedDuringTheOutage() {
-        List.of(first, second, reader).forEach(host -> host.connection.holdRequests("put " + RevisionRecord.getKey(0)));
+    void endedStreamOfAnotherShardIsDeletedOnlyAfterTheOutage() {
+        List<Host> hosts = List.of(first, second, reader);
+        hosts.forEach(host -> host.connection.holdRequests("put " + RevisionRecord.getKey(0)));
 
-        endedStreamIsDeleted();
+        List<String> keys = failOverSecondShard();
+
+        assertThat(listSegmentKeys()).containsAll(keys);
+        hosts.forEach(host -> host.connection.releaseRequests());
+        runSeconds(30);
+        assertThat(listSegmentKeys()).doesNotContainAnyElementsOf(keys);
     }
 
     @Test
     void endedStreamIsDeleted() {
+        List<String> keys = failOverSecondShard();
+
+        assertThat(listSegmentKeys()).doesNotContainAnyElementsOf(keys);
+    }
+
+    /** Returns the segments of the failed leader. */
+    private List<String> failOverSecondShard() {
         first.commitBlock(0);
         runSeconds(5);
         List<String> earlierKeys = listSegmentKeys();
@@ -36,6 +46,6 @@ final class UnwritableRevisionRecordTest extends StreamTestBase {
         runSeconds(120);
 
         assertThat(keys).isNotEmpty();
-        assertThat(listSegmentKeys()).doesNotContainAnyElementsOf(keys);
+        return keys;
     }
 }
