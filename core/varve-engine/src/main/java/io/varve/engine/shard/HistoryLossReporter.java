@@ -34,7 +34,7 @@ final class HistoryLossReporter {
         String description = "position %d of epoch %s"
                 .formatted(missing.getPosition(), new EpochId(missing.getEpoch(), missing.getEpochSuffix()));
         if (!hasRecentReport()) {
-            LOGGER.error(
+            LOGGER.warn(
                     "Shard {} lacks {}, which a client of database '{}' has seen. The store may have lost commits",
                     shard,
                     description,
