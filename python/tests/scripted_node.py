@@ -11,6 +11,8 @@ from varve._connection import create_failure_response
 from varve.v1 import failure_pb2 as failures
 from varve.v1.service_pb2 import OutcomeReport, Request, RequestBatch, Response, ResponseBatch
 
+MAX_REQUEST_BYTES = 10 << 20
+
 
 def parse_response(text: str) -> Response:
     name, *flags = text.split("+")
@@ -62,7 +64,8 @@ class ScriptedNode:
         self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
 
-    def answer_batches(self, batches: Iterator[RequestBatch], context: object) -> Iterator[ResponseBatch]:
+    def answer_batches(self, batches: Iterator[RequestBatch], context: grpc.ServicerContext) -> Iterator[ResponseBatch]:
+        context.send_initial_metadata((("varve-max-request-bytes", str(MAX_REQUEST_BYTES)),))
         for batch in batches:
             for call_id, request in zip(batch.call_ids, batch.requests, strict=True):
                 operation = str(request.WhichOneof("operation"))

@@ -14,7 +14,7 @@ import uuid
 
 import pytest
 from local_cluster import PROJECT_DIRECTORY
-from scripted_node import ScriptedNode
+from scripted_node import MAX_REQUEST_BYTES, ScriptedNode
 
 import varve
 
@@ -89,6 +89,21 @@ def test_failure_after_schema_conflict_resolves_the_job(
 
     assert run_call(node, identity, is_append=True) == expected
     assert len({(request.request_id, request.log_position) for request in node.requests["commit_rows"]}) == 1
+
+
+def test_request_above_the_limit_of_the_node_is_not_sent(node: ScriptedNode) -> None:
+    node.scripts["commit"] = "RECEIPT"
+    with varve.connect(node.address) as client:
+        database = client.get_database("acme")
+        commit = database.new_commit()
+        for _ in range(3):
+            commit.add_block("events", os.urandom(4 << 20))
+
+        with pytest.raises(varve.RejectedError, match=f"limits it to {MAX_REQUEST_BYTES}") as error:
+            commit.commit()
+
+        assert (error.value.code, node.requests["commit"]) == ("TOO_LARGE", [])
+        assert database.new_commit().commit().version == 5
 
 
 def test_resolve_stops_own_call_without_log_position(node: ScriptedNode) -> None:

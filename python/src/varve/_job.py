@@ -31,6 +31,8 @@ from varve.v1.service_pb2 import GetOutcome, OutcomeReport, Request, Resolve, Re
 _T = TypeVar("_T")
 
 _MAX_KNOWN_FENCE_COUNT = 10_000
+# A node that answers with one of these still admits a resolve.
+_RESOLVABLE_CODES = (failures.OVERLOADED, failures.TOO_LARGE)
 # The monotonic clocks of two hosts differ in rate by at most this factor.
 _MAX_CLOCK_RATIO = 1.001
 
@@ -240,7 +242,11 @@ class Job:
         if response.HasField("failure"):
             error = await self._classify_failure(response)
             is_compared = response.failure.outcome_class in (failures.INVALID, failures.IDENTITY_REUSED)
-            if is_compared or not isinstance(error, AlreadyCommittedError):
+            if (
+                is_compared
+                or response.failure.code == failures.TOO_LARGE
+                or not isinstance(error, AlreadyCommittedError)
+            ):
                 raise error
             # Only the leader can compare this request with the commit that the resolve found.
             response = await self.send_attempt(request)
@@ -304,8 +310,7 @@ class Job:
                 is_final = False
             case failures.NOT_ADMITTED if not self._may_have_other_attempts():
                 is_final = True
-            case failures.NOT_ADMITTED if failure.code == failures.OVERLOADED and not self._has_uncertain_attempt:
-                # An overloaded node still admits a resolve.
+            case failures.NOT_ADMITTED if failure.code in _RESOLVABLE_CODES and not self._has_uncertain_attempt:
                 is_final = False
             case _:
                 return self._create_uncertain_error(failure)

@@ -7,6 +7,7 @@ import io.varve.engine.flow.FlowControl;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.protocol.Failures;
 import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.runtime.HeapLimits;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.security.Credentials;
 import io.varve.protocol.security.Token;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Node} with real threads and sockets. It does not close the store. */
 public final class NodeServer implements AutoCloseable {
+    /** With less, a takeover of many shards can run out of memory (journal/bugs/bug-fixed-buffers-exceed-small-heap.md). */
+    private static final long MIN_HEAP_BYTES = 128 << 20;
+
     private static final long SELF_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final SystemEnvironment environment;
@@ -99,6 +103,7 @@ public final class NodeServer implements AutoCloseable {
             NodeAddresses addresses,
             SecurityConfig securityConfig,
             NodeOptions options) {
+        HeapLimits.checkHeap(MIN_HEAP_BYTES);
         securityConfig.checkListenAddress(addresses.rpc());
         securityConfig.checkListenAddress(addresses.http());
         NodeServer server = new NodeServer(threadPrefix, securityConfig.peerCredentials(), options);
