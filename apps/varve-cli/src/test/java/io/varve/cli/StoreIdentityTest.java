@@ -1,6 +1,7 @@
 package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
@@ -98,22 +99,22 @@ class StoreIdentityTest {
     }
 
     @Test
-    void clientRefusesCopyAtPathOfOriginal() throws IOException {
+    void clientRefusesForkAtPathOfOriginal() throws IOException {
         Path copy = createOtherStore(/* isCopy= */ true);
         Path path = directory.resolve("original");
-        NodeOptions options =
-                NodeOptions.builder().storeUri(path.toUri().toString()).build();
         try (ObjectStore store = new FilesystemObjectStore(path);
-                NodeServer node = startNode(store, options);
+                NodeServer node = startNode(store, createOptions(path));
                 VarveClient client = VarveClient.connect(node.getAddress())) {
             client.getDatabase("acme").getSnapshot();
             node.close();
             Files.move(path, directory.resolve("elsewhere"));
             Files.move(copy, path);
+            assertThatThrownBy(() -> readClusterId(path)).hasMessageContaining("has the fingerprint");
+            runStoreCommand("fork", path).assertExitCode(0);
 
             try (ObjectStore copiedStore = new FilesystemObjectStore(path);
-                    NodeServer copiedNode =
-                            NodeServer.start(copiedStore, HostAndPort.fromString(node.getAddress()), null, options)) {
+                    NodeServer copiedNode = NodeServer.start(
+                            copiedStore, HostAndPort.fromString(node.getAddress()), null, createOptions(path))) {
                 assertThat(client.getDatabase("acme").getSnapshotAsync())
                         .as(copiedNode.getAddress())
                         .failsWithin(Duration.ofSeconds(3));
@@ -127,6 +128,131 @@ class StoreIdentityTest {
         }
     }
 
+    @Test
+    void adoptedStoreKeepsItsIdAndItsBackup() throws IOException {
+        Path original = directory.resolve("original");
+        Path moved = directory.resolve("moved");
+        String clusterId = readClusterId(original);
+        runBackup(original).assertExitCode(0);
+        copyDirectory(original, moved);
+        assertThatThrownBy(() -> readClusterId(moved)).hasMessageContaining("varve store adopt");
+        assertThat(runBackup(moved).assertExitCode(1).stderr()).contains("varve store adopt");
+
+        assertThat(runStoreCommand("adopt", moved).assertExitCode(0).stdout().toStringUtf8()).contains(clusterId);
+
+        assertThat(readClusterId(moved)).isEqualTo(clusterId);
+        runBackup(moved).assertExitCode(0);
+        assertThatThrownBy(() -> readClusterId(original)).hasMessageContaining("has moved");
+        runBackup(original).assertExitCode(1);
+    }
+
+    @Test
+    void forkHasItsOwnIdAndReplacesNoBackupOfTheOriginal() throws IOException {
+        Path original = directory.resolve("original");
+        Path copy = directory.resolve("copy");
+        String clusterId = readClusterId(original);
+        runBackup(original).assertExitCode(0);
+        copyDirectory(original, copy);
+
+        runStoreCommand("fork", original).assertExitCode(1);
+        String output = runStoreCommand("fork", copy).assertExitCode(0).stdout().toStringUtf8();
+
+        assertThat(output).contains(readClusterId(copy)).doesNotContain(clusterId);
+        runBackup(copy).assertExitCode(1);
+        assertThat(readClusterId(original)).isEqualTo(clusterId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"adopt", "fork"})
+    void commandRefusesEmptyStoreAndBackup(String command) {
+        readClusterId(directory.resolve("original"));
+        runBackup(directory.resolve("original")).assertExitCode(0);
+
+        assertThat(runStoreCommand(command, directory.resolve("absent"))
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("holds no Varve cluster");
+        assertThat(runStoreCommand(command, directory.resolve("backup"))
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("holds a backup");
+    }
+
+    @Test
+    void copyOfRestoredStoreIsRefused() throws IOException {
+        Path restored = directory.resolve("restored");
+        readClusterId(directory.resolve("original"));
+        runBackup(directory.resolve("original")).assertExitCode(0);
+        CommandResult.runCommand(List.of(
+                        "backup",
+                        "restore",
+                        "--from",
+                        directory.resolve("backup").toUri().toString(),
+                        "--store",
+                        restored.toUri().toString()))
+                .assertExitCode(0);
+
+        copyDirectory(restored, directory.resolve("copy"));
+
+        assertThatThrownBy(() -> readClusterId(directory.resolve("copy"))).hasMessageContaining("varve store fork");
+        assertThat(readClusterId(restored)).hasSize(16);
+    }
+
+    @Test
+    void embeddedNodeKeepsIdOfRenamedDirectoryAndForksCopy() throws IOException {
+        Path copy = createOtherStore(/* isCopy= */ true);
+        String clusterId = readEmbeddedClusterId(directory.resolve("original"));
+
+        Path renamed = Files.move(directory.resolve("original"), directory.resolve("renamed"));
+
+        assertThat(readEmbeddedClusterId(renamed)).isEqualTo(clusterId);
+        assertThat(readEmbeddedClusterId(copy)).isNotEqualTo(clusterId).isEqualTo(readEmbeddedClusterId(copy));
+    }
+
+    private static String readEmbeddedClusterId(Path path) {
+        try (EmbeddedVarve varve = EmbeddedVarve.open(path, OPTIONS)) {
+            return varve.getClient().getClusterStatus().clusterId();
+        }
+    }
+
+    /** Starts and stops a node on the store in {@code path}. */
+    private static String readClusterId(Path path) {
+        try (ObjectStore store = new FilesystemObjectStore(path);
+                NodeServer node = startNode(store, createOptions(path))) {
+            return readClusterId(node);
+        }
+    }
+
+    private static NodeOptions createOptions(Path path) {
+        return NodeOptions.builder()
+                .shardCount(1)
+                .storeUri(path.toUri().toString())
+                .build();
+    }
+
+    private static CommandResult runStoreCommand(String command, Path path) {
+        return CommandResult.runCommand(
+                List.of("store", command, "--store", path.toUri().toString()));
+    }
+
+    private CommandResult runBackup(Path source) {
+        return CommandResult.runCommand(List.of(
+                "backup",
+                "create",
+                "--store",
+                source.toUri().toString(),
+                "--to",
+                directory.resolve("backup").toUri().toString()));
+    }
+
+    private static void copyDirectory(Path source, Path destination) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, destination.resolve(source.relativize(path)));
+            }
+        }
+    }
+
     private Path createOtherStore(boolean isCopy) throws IOException {
         Path original = directory.resolve("original");
         Path other = directory.resolve("other");
@@ -136,11 +262,7 @@ class StoreIdentityTest {
             }
         }
         if (isCopy) {
-            try (Stream<Path> paths = Files.walk(original)) {
-                for (Path path : paths.toList()) {
-                    Files.copy(path, other.resolve(original.relativize(path)));
-                }
-            }
+            copyDirectory(original, other);
         }
         return other;
     }

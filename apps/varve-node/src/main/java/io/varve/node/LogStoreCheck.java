@@ -3,12 +3,9 @@ package io.varve.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.varve.engine.identity.ClusterIdentity;
-import io.varve.engine.store.ObjectFormat;
-import io.varve.engine.stream.StreamLayout;
 import io.varve.server.Startup;
 import io.varve.storage.ByteRange;
 import io.varve.storage.ConditionNotEnforcedException;
-import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.ObjectStores;
 import io.varve.storage.StorageException;
@@ -23,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +39,7 @@ final class LogStoreCheck {
         uris.forEach(uri -> ObjectStores.open(StoreUris.parseUri(uri)).close());
         checkArgument(!uris.contains(mainUri), "--log-store '%s' is also --store", mainUri);
         checkFailureDomains(mainUri, uris);
-        checkRemainingStores(mainStore, Map.of(mainUri, mainStore), uris);
+        checkRemainingStores(Map.of(mainUri, mainStore), uris);
     }
 
     /** Refuses the URIs that show that one zone's failure can lose acknowledged commits. */
@@ -80,8 +76,7 @@ final class LogStoreCheck {
         return Optional.ofNullable(URI.create(uri).getAuthority()).map(name -> "'" + name + "'" + endpoint);
     }
 
-    private static void checkRemainingStores(
-            ObjectStore mainStore, Map<String, ObjectStore> checkedStores, List<String> uris) {
+    private static void checkRemainingStores(Map<String, ObjectStore> checkedStores, List<String> uris) {
         if (uris.isEmpty()) {
             return;
         }
@@ -92,14 +87,13 @@ final class LogStoreCheck {
                 Startup.awaitResult(StoreProbe.verifyConditions(store, "probe/", new Random()), TIMEOUT);
                 checkDistinct(uri, store, checkedStores);
                 checkNoCluster(uri, store);
-                checkNoForeignSegment(uri, store, mainStore);
                 availableStores.put(uri, store);
             } catch (ConditionNotEnforcedException e) {
                 throw new IllegalArgumentException("--log-store '" + uri + "' is unsafe. " + e.getMessage(), e);
             } catch (StorageException e) {
                 LOGGER.warn("The log store '{}' could not be checked: {}", uri, e.getMessage());
             }
-            checkRemainingStores(mainStore, availableStores, uris.subList(1, uris.size()));
+            checkRemainingStores(availableStores, uris.subList(1, uris.size()));
         }
     }
 
@@ -110,32 +104,6 @@ final class LogStoreCheck {
                         .isEmpty(),
                 "--log-store '%s' has the object 'cluster', so it is the main store of a cluster; use another bucket or prefix",
                 uri);
-    }
-
-    /** No erasure in a new or restored cluster would delete the segments of an earlier one. A stream's record precedes its segments. */
-    private static void checkNoForeignSegment(String uri, ObjectStore store, ObjectStore mainStore) {
-        checkArgument(
-                !hasEntry(store, StreamLayout.SLOT_PREFIX, entry -> entry.size() > ObjectFormat.TRAILER_BYTES)
-                        || hasEntry(
-                                mainStore,
-                                StreamLayout.RECORD_PREFIX,
-                                entry -> StreamLayout.parseRecordKey(entry.key())
-                                        .filter(StreamLayout::isZonal)
-                                        .isPresent()),
-                "--log-store '%s' holds log segments of another cluster than the one in --store; empty it, or use another bucket or prefix",
-                uri);
-    }
-
-    private static boolean hasEntry(ObjectStore store, String prefix, Predicate<ListPage.Entry> filter) {
-        String continuation = null;
-        do {
-            ListPage page = Startup.awaitResult(store.list(prefix, continuation), TIMEOUT);
-            if (page.entries().stream().anyMatch(filter)) {
-                return true;
-            }
-            continuation = page.continuation();
-        } while (continuation != null);
-        return false;
     }
 
     private static void checkDistinct(String uri, ObjectStore store, Map<String, ObjectStore> otherStores) {

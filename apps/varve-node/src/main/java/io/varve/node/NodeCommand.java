@@ -68,12 +68,6 @@ public final class NodeCommand implements Callable<Integer> {
     private List<String> logStoreUris = new ArrayList<>();
 
     @Option(
-            names = "--adopt-zonal-log",
-            description =
-                    "Deletes old zonal segments whose owner cannot be verified. Never use it on a copy of a store.")
-    private boolean adoptsZonalLog;
-
-    @Option(
             names = "--listen",
             paramLabel = "HOST:PORT",
             description = "The address to bind. Port 0 selects a free port. Default: ${DEFAULT-VALUE}.")
@@ -225,7 +219,6 @@ public final class NodeCommand implements Callable<Integer> {
     private NodeOptions buildOptions() {
         NodeOptions.Builder options = NodeOptions.builder()
                 .storeUri(storeUri)
-                .adoptsZonalLog(adoptsZonalLog)
                 .indexCacheBytes(indexCacheBytes)
                 .failureTimeout(failureTimeout)
                 .placementOptions(new PlacementOptions(minLeaderCount, targetLoad))

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.engine.identity.ClusterIdentity;
-import io.varve.engine.stream.StreamLayout;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.filesystem.FilesystemObjectStore;
 import io.varve.storage.memory.MemoryObjectStore;
@@ -40,29 +39,6 @@ class LogStoreCheckTest {
     void acceptsSeparateStores(String firstUri, String secondUri) {
         assertThatNoException()
                 .isThrownBy(() -> LogStoreCheck.checkFailureDomains("s3://main", List.of(firstUri, secondUri)));
-    }
-
-    @Test
-    void refusesZoneWithSegmentsOfAnotherCluster(@TempDir Path zoneDirectory) {
-        try (ObjectStore mainStore = new MemoryObjectStore();
-                ObjectStore zone = new FilesystemObjectStore(zoneDirectory)) {
-            List<String> uris = List.of(zoneDirectory.toUri().toString());
-            long zonalStreamId = 0x7a6f000000000001L;
-            // A restore writes this record.
-            mainStore
-                    .putIfAbsent(StreamLayout.getRecordKey(1), ByteBuffer.allocate(100))
-                    .join();
-            zone.putIfAbsent(StreamLayout.getSlotKey(zonalStreamId, 0), ByteBuffer.allocate(100))
-                    .join();
-
-            assertThatThrownBy(() -> LogStoreCheck.checkLogStores("file:///main", mainStore, uris))
-                    .hasMessageContaining("segments of another cluster");
-
-            mainStore
-                    .putIfAbsent(StreamLayout.getRecordKey(zonalStreamId), ByteBuffer.allocate(100))
-                    .join();
-            LogStoreCheck.checkLogStores("file:///main", mainStore, uris);
-        }
     }
 
     @Test

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class NodeConfigurationTest {
@@ -27,19 +29,15 @@ class NodeConfigurationTest {
                 .containsExactly("file:///data", "environment:1", 3, true);
     }
 
-    @Test
-    void flagDoesNotInvertConfiguredBoolean() {
+    @ParameterizedTest
+    @CsvSource({"--insecure, true", "--insecure=false, false"})
+    void flagDoesNotInvertConfiguredBoolean(String flag, boolean expectedValue) {
         CommandLine commandLine = new CommandLine(new NodeCommand());
-        commandLine
-                .getCommandSpec()
-                .preprocessor(new NodeConfiguration(
-                        Map.of("VARVE_NODE_INSECURE", "true", "VARVE_NODE_ADOPT_ZONAL_LOG", "true")));
-        commandLine.parseArgs("--store=file:///data", "--insecure", "--adopt-zonal-log=false");
+        commandLine.getCommandSpec().preprocessor(new NodeConfiguration(Map.of("VARVE_NODE_INSECURE", "true")));
+        commandLine.parseArgs("--store=file:///data", flag);
 
-        assertThat(Stream.of("--insecure", "--adopt-zonal-log")
-                        .<Object>map(name ->
-                                commandLine.getCommandSpec().findOption(name).getValue()))
-                .containsExactly(true, false);
+        assertThat(commandLine.getCommandSpec().findOption("--insecure").<Boolean>getValue())
+                .isEqualTo(expectedValue);
     }
 
     @Test

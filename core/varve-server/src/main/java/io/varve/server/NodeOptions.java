@@ -15,8 +15,7 @@ import java.util.OptionalInt;
  * @param shardCount the shard count that the store must have. If empty, any count is accepted
  * @param pendingRequestBytes a quarter of the memory pool, which holds requests, unread responses and memory tables
  * @param failureTimeout how long a leader may leave a probe unanswered before its standby takes over
- * @param storeUri the URI that the cluster status reports, or an empty string
- * @param adoptsZonalLog whether the operator states that the store is no copy, so that all zonal streams that it names are its own
+ * @param storeUri the URI that the store records as a location (R42) and the status reports, or an empty string
  */
 public record NodeOptions(
         OptionalInt shardCount,
@@ -26,8 +25,7 @@ public record NodeOptions(
         long pendingRequestBytes,
         Duration failureTimeout,
         PlacementOptions placementOptions,
-        String storeUri,
-        boolean adoptsZonalLog) {
+        String storeUri) {
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final NodeOptions DEFAULT = builder().build();
 
@@ -60,8 +58,7 @@ public record NodeOptions(
                 pendingRequestBytes,
                 failureTimeout,
                 placementOptions,
-                storeUri,
-                adoptsZonalLog);
+                storeUri);
     }
 
     public static Builder builder() {
@@ -82,18 +79,12 @@ public record NodeOptions(
 
         private PlacementOptions placementOptions = PlacementOptions.DEFAULT;
         private String storeUri = "";
-        private boolean adoptsZonalLog;
 
         private Builder() {}
 
         public Builder storeUri(String uri) {
             // A third-party adapter may take credentials as user information.
             storeUri = uri.replaceFirst("^([^/]*//)[^/]*@", "$1");
-            return this;
-        }
-
-        public Builder adoptsZonalLog(boolean value) {
-            adoptsZonalLog = value;
             return this;
         }
 
@@ -141,8 +132,7 @@ public record NodeOptions(
                     pendingRequestBytes,
                     failureTimeout,
                     placementOptions,
-                    storeUri,
-                    adoptsZonalLog);
+                    storeUri);
         }
     }
 }

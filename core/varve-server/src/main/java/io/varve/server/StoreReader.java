@@ -69,10 +69,9 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
         this.environment = environment;
         readLimiter = new ConcurrencyLimiter(MAX_RUNNING_READ_COUNT, environment.newEventLoop());
         NodeOptions options = NodeOptions.DEFAULT;
-        store = new StoreClient(
+        store = identity.newClient(
                 new LimitedReadStore(
                         objectStore, new ConcurrencyLimiter(MAX_STORE_REQUEST_COUNT, environment.newEventLoop())),
-                identity.format(),
                 environment);
         ShardContext context = new ShardContext(
                 store,

@@ -93,6 +93,9 @@ public final class LocalCluster implements AutoCloseable {
             if (cluster.simulator != null) {
                 cluster.startLogZones(config);
                 cluster.simulator.waitUntilListening();
+                if (config.isStoreDurable) {
+                    StoreRelocation.declareLocation(directory, cluster.storeUri);
+                }
             }
             for (int index = 0; index < config.nodeCount; index++) {
                 cluster.nodes.add(cluster.startNode(config, index));

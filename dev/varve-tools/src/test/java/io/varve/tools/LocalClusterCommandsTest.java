@@ -13,8 +13,10 @@ import io.varve.localcluster.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +64,41 @@ class LocalClusterCommandsTest {
         } finally {
             stopCluster();
         }
+    }
+
+    @Tag("slow")
+    @Test
+    void clusterKeepsItsIdOnAnotherPortAndItsCopyIsAnotherCluster(@TempDir Path copy) throws IOException {
+        Path original = directory;
+        try {
+            String clusterId = startAndReadClusterId();
+            stopCluster();
+            assertThat(startAndReadClusterId()).isEqualTo(clusterId);
+            try (Stream<Path> paths = Files.walk(original)) {
+                for (Path path : paths.toList()) {
+                    Files.copy(path, copy.resolve(original.relativize(path)), StandardCopyOption.REPLACE_EXISTING);
+                }
+            }
+            directory = copy;
+
+            // The copy has the process ids of the running original.
+            assertThat(stopCluster()).isZero();
+            assertThat(startAndReadClusterId()).isNotEqualTo(clusterId);
+            assertThat(PidFile.findRunning(original)).hasSize(2);
+        } finally {
+            stopCluster();
+            directory = original;
+            stopCluster();
+        }
+    }
+
+    private String startAndReadClusterId() {
+        int port = allocateBasePort();
+        startDetached(port);
+        return CommandResult.runCommand(JSON, "status", "--endpoints=127.0.0.1:" + port)
+                .parseJson(0)
+                .get("cluster_id")
+                .asText();
     }
 
     @Tag("slow")

@@ -15,6 +15,7 @@ import io.varve.engine.backup.BackupProgress;
 import io.varve.engine.backup.BackupReport;
 import io.varve.engine.backup.ClusterRestore;
 import io.varve.engine.backup.DatabaseRestore;
+import io.varve.engine.identity.StoreAdmission;
 import io.varve.protocol.RequestValidator;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
@@ -83,7 +84,7 @@ public final class BackupCommand {
         @Option(
                 names = "--adopt",
                 description =
-                        "Replaces a backup that was made before the store was moved. Never pass it on a copy of the store.")
+                        "Replaces a backup that an earlier release made before the store was moved. Never pass it on a copy of the store.")
         private boolean adoptsBackup;
 
         @Parameters(arity = "0..1", paramLabel = "DB", description = "Default: the whole cluster.")
@@ -162,8 +163,11 @@ public final class BackupCommand {
             try (ObjectStore destination = StoreOptions.openStore(destinationUri)) {
                 runTransfer(
                         "Restore",
-                        (environment, progress) ->
-                                ClusterRestore.restoreCluster(backup, destination, environment, progress));
+                        (environment, progress) -> ClusterRestore.restoreCluster(
+                                        backup, destination, environment, progress)
+                                .thenCompose(report -> StoreAdmission.recordFirstLocation(
+                                                destination, environment, destinationUri.toString())
+                                        .thenApply(ignored -> report)));
             }
         }
 

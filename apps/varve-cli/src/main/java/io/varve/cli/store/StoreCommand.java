@@ -5,7 +5,12 @@ import picocli.CommandLine.Command;
 /** The command {@code varve store}. It contacts no node. */
 @Command(
         name = "store",
-        description = "Tests an object store.",
+        description = "Tests or repairs an object store, or declares that it has moved or is a copy.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = StoreCheckCommand.class)
+        subcommands = {
+            StoreCheckCommand.class,
+            StoreRepairCommand.class,
+            StoreIdentityCommand.AdoptCommand.class,
+            StoreIdentityCommand.ForkCommand.class
+        })
 public final class StoreCommand {}

@@ -10,7 +10,6 @@ import io.varve.engine.log.LogReplica;
 import io.varve.engine.log.ShardLog;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.StoreClock;
-import io.varve.engine.store.StoreLocation;
 import io.varve.engine.stream.StreamOptions;
 import io.varve.engine.stream.Streams;
 import io.varve.protocol.Requests;
@@ -28,8 +27,8 @@ import java.util.concurrent.TimeUnit;
 public final class Backup {
     private static final long SERVER_TIME_RESOLUTION_MILLIS = 1000;
 
-    /** {@code creationTime} is when the store received its {@code cluster} object. {@code serverTime} precedes every read of a shard. */
-    record Source(String location, Optional<Instant> creationTime, Optional<Instant> serverTime) {}
+    /** {@code serverTime} precedes every read of a shard. */
+    private record Source(BackupSource store, Optional<Instant> serverTime) {}
 
     private Backup() {}
 
@@ -63,14 +62,13 @@ public final class Backup {
                             new StoreClient(destination, identity.format(), environment),
                             progress,
                             transfer -> AdapterCalls.retryCall(
-                                            () -> describeSource(source, sourceUri),
+                                            () -> describeSource(source, sourceUri, identity),
                                             transfer.source().getEventLoop())
                                     .thenComposeAsync(
                                             origin -> runBackup(
                                                     transfer,
                                                     BackupFooter.newBuilder()
                                                             .setDatabase(database)
-                                                            .setSourceLocation(origin.location())
                                                             .setStartTimeMs(startTimeMillis)
                                                             .setShardCount(identity.shardCount())
                                                             .build(),
@@ -81,15 +79,9 @@ public final class Backup {
                 .thenApply(progress::toReport);
     }
 
-    /** Omits the query of {@code uri}, whose settings and endpoint differ between the hosts that reach one store. */
-    private static CompletableFuture<Source> describeSource(ObjectStore source, String uri) {
-        return FingerprintedStore.readFingerprint(source, ClusterIdentity.KEY)
-                .thenApply(fingerprint -> StoreLocation.resolveUri(uri).replaceFirst("/?(\\?.*)?$", "")
-                        + (fingerprint.isEmpty() ? "" : " (" + fingerprint + ")"))
-                .thenCompose(location -> FingerprintedStore.readWriteTime(source, ClusterIdentity.KEY)
-                        .thenCombine(
-                                FingerprintedStore.readServerTime(source, ClusterIdentity.KEY),
-                                (creationTime, serverTime) -> new Source(location, creationTime, serverTime)));
+    private static CompletableFuture<Source> describeSource(ObjectStore source, String uri, ClusterIdentity identity) {
+        return BackupSource.describeStore(source, uri, identity)
+                .thenCombine(FingerprintedStore.readServerTime(source, ClusterIdentity.KEY), Source::new);
     }
 
     private static CompletableFuture<BackupFooter> runBackup(
@@ -106,9 +98,10 @@ public final class Backup {
                                 transfer.cache())
                         .readLatest(view -> Databases.getDatabase(view, database));
         return nameCheck
-                .thenCompose(ignored -> BackupHead.beginRun(transfer, database, source, adoptsBackup))
+                .thenCompose(ignored -> BackupHead.beginRun(transfer, database, source.store(), adoptsBackup))
                 .thenCompose(head -> {
-                    BackupFooter.Builder next = head.footer().toBuilder().mergeFrom(description);
+                    BackupFooter.Builder next =
+                            source.store().recordIn(head.footer().toBuilder().mergeFrom(description));
                     next.setStartTimeMs(correctStartMillis(next.getStartTimeMs(), source, transfer.destination()));
                     CompletableFuture<BackupHead> run = database.isEmpty()
                             ? new ClusterBackup(streams, head, description.getShardCount()).runBackup(transfer, next)

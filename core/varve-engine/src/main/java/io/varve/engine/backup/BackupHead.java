@@ -51,12 +51,11 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
 
     /** Takes the next run number, after which no earlier run can publish. {@code database} is empty for the cluster. */
     static CompletableFuture<BackupHead> beginRun(
-            Transfer transfer, String database, Backup.Source source, boolean adoptsBackup) {
+            Transfer transfer, String database, BackupSource source, boolean adoptsBackup) {
         StoreClient store = transfer.destination();
         return readDestinationHead(transfer).thenCompose(previous -> {
             BackupFooter.Builder next = previous.map(head -> head.footer.toBuilder())
-                    .orElseGet(() ->
-                            BackupFooter.newBuilder().setDatabase(database).setSourceLocation(source.location()));
+                    .orElseGet(() -> source.recordIn(BackupFooter.newBuilder().setDatabase(database)));
             next.setStartedRun(next.getStartedRun() + 1)
                     .setNonce(store.getEnvironment().getRandom().nextLong());
             if (previous.isEmpty()) {
@@ -70,8 +69,8 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                     next.getDatabase().equals(database),
                     "The destination holds a backup of %s; use another URI",
                     next.getDatabase().isEmpty() ? "the whole cluster" : "database '" + next.getDatabase() + "'");
-            if (!adoptsBackup && !next.getSourceLocation().equals(source.location())) {
-                checkUnrecordedSource(previous.get().footer, source);
+            if (!adoptsBackup) {
+                source.checkContinues(previous.get().footer);
             }
             return store.readObject(ClusterIdentity.KEY, ByteRange.all(), Priority.BACKGROUND, StoredObject::token)
                     .thenCompose(identity -> {
@@ -79,22 +78,6 @@ record BackupHead(ObjectFormat format, BackupFooter footer, String token) {
                         return writeHead(transfer, previous.get().token, next.build());
                     });
         });
-    }
-
-    /** Releases before 0.4.0 recorded no location. A store that was copied after their backup is not its source. */
-    private static void checkUnrecordedSource(BackupFooter backup, Backup.Source source) {
-        checkState(
-                backup.getSourceLocation().isEmpty(),
-                "The destination holds a backup of '%s', which is another copy of this cluster's store '%s'; use another URI, or pass --adopt if you have moved the store",
-                backup.getSourceLocation(),
-                source.location());
-        checkState(
-                backup.getPublishedRun() == 0
-                        || source.creationTime()
-                                .filter(time -> time.toEpochMilli() <= backup.getStartTimeMs())
-                                .isPresent(),
-                "The destination holds a backup of an earlier release, and the store '%s' may be a later copy of its source; use another URI, or pass --adopt if it is no copy",
-                source.location());
     }
 
     /** A run would delete the objects of that cluster, whose names it cannot tell from its own. */

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.varve.engine.catalog.DatabaseExport;
 import io.varve.engine.format.BackupFooter;
 import io.varve.engine.format.BackupPage;
+import io.varve.engine.identity.StoreAdmission;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
@@ -162,6 +163,17 @@ public final class DatabaseRestore {
         return Objects.requireNonNullElse(destination.newName(), database);
     }
 
+    private boolean isSourceCluster(String clusterId) {
+        if (!clusterId.matches("[0-9a-f]{16}")) {
+            return false;
+        }
+        long id = HexFormat.fromHexDigitsToLong(clusterId);
+        // A backup from before the upgrade has the id that the store was created with.
+        boolean hasLaterId = backup.hasClusterId()
+                && backup.getClusterId() != store.getFormat().clusterId();
+        return hasLaterId ? id == backup.getClusterId() : StoreAdmission.isIdOfUpgradedStore(id, store.getFormat());
+    }
+
     /** Only the last page is empty. */
     private RestorePage encodePage(int index, BackupPage page) {
         ByteString entries = page.toBuilder().clearBlocks().build().toByteString();
@@ -174,11 +186,7 @@ public final class DatabaseRestore {
                                 .putString(database)
                                 .getAsLong()
                         + (backup.getDatabase().isEmpty() ? PAGING_VERSION : 0))
-                .setIsOwnBackup(getDestinationName().equals(database)
-                        && destination
-                                .clusterId()
-                                .equals(HexFormat.of()
-                                        .toHexDigits(store.getFormat().clusterId())))
+                .setIsOwnBackup(getDestinationName().equals(database) && isSourceCluster(destination.clusterId()))
                 .setBackupTimeMs(backup.getStartTimeMs())
                 .setIndex(index)
                 .setIsLast(entries.isEmpty())

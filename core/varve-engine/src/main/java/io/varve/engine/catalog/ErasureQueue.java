@@ -50,7 +50,7 @@ public final class ErasureQueue {
         byte[] databaseKey = Keys.encode(request.getDatabase());
         Cursor erasures = view.scan(Family.ERASURES, databaseKey, Keys.getPrefixEnd(databaseKey));
         ReleaseEntry release = ReleaseQueue.RELEASES.get(view, databaseKey);
-        if (!ErasureMigration.isComplete(view)) {
+        if (!ErasureMigration.isComplete(view) || query.awaitsLeftoverSweep()) {
             status.setPendingPosition(0);
         } else if (erasures.next()) {
             status.setPendingPosition(decodeItem(erasures).firstPosition());

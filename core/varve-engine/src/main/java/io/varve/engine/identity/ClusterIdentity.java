@@ -17,6 +17,8 @@ import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.StoreClock;
+import io.varve.engine.store.StoreLocation;
+import io.varve.engine.store.ZoneOpener;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.runtime.Environment;
 import io.varve.protocol.runtime.Futures;
@@ -60,6 +62,12 @@ public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String 
     /** Returns the id that nodes report. After a fork, it differs from the one in {@link #format}. */
     public long clusterId() {
         return footer.hasIdentity() ? footer.getIdentity().getClusterId() : format.clusterId();
+    }
+
+    /** Returns a client that knows this identity, for a process without a node. */
+    public StoreClient newClient(ObjectStore store, Environment environment) {
+        return new StoreClient(
+                store, format, environment, ZoneOpener.forStore(store, StoreLocation.forReader(footer.getIdentity())));
     }
 
     /** Returns the footer of a new cluster, whose location its first node records. */

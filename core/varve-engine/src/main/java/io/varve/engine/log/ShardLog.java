@@ -120,7 +120,20 @@ public record ShardLog(StoreClient store, int shard) {
     /** Replaces the previous revision of {@code root}. The result is empty if the store holds another writer's root. */
     public CompletableFuture<Optional<Root>> swapRoot(Root root, Priority priority) {
         return store.swapObject(getRootKey(), root.token(), encodeRoot(root), priority)
-                .thenApply(token -> token.map(root::withToken));
+                .thenCompose(token -> token.isPresent()
+                        ? CompletableFuture.completedFuture(token.map(root::withToken))
+                        : swapRewrittenRoot(root, priority));
+    }
+
+    /** A rewrite of the store's objects, as by a change of encryption, gives the previous revision another token. */
+    private CompletableFuture<Optional<Root>> swapRewrittenRoot(Root root, Priority priority) {
+        return readRoot()
+                .exceptionally(error -> root)
+                .thenCompose(stored -> stored.revision() + 1 == root.revision()
+                                && !stored.token().equals(root.token())
+                                && root.descendsFrom(stored.getRootRevision())
+                        ? swapRoot(root.withToken(stored.token()), priority)
+                        : CompletableFuture.completedFuture(Optional.empty()));
     }
 
     /** Returns the update that tells a standby about a swapped root. */

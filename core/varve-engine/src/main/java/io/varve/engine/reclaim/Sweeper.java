@@ -4,6 +4,7 @@ import io.varve.engine.block.BlockRegistry;
 import io.varve.engine.block.SweepSchedule;
 import io.varve.engine.index.IndexView;
 import io.varve.engine.log.EpochId;
+import io.varve.engine.log.LeadershipLostException;
 import io.varve.engine.log.Root;
 import io.varve.engine.log.ShardLayout;
 import io.varve.engine.log.ShardLog;
@@ -105,7 +106,7 @@ public final class Sweeper {
                         stateMachine.decide(decision -> SweepSchedule.completeSweep(decision, sweep, interval)));
     }
 
-    private CompletableFuture<Void> sweepDirectory(String directory) {
+    CompletableFuture<Void> sweepDirectory(String directory) {
         DuplicateFinder duplicateFinder = new DuplicateFinder(shardPrefix);
         return store.listPages(shardPrefix + directory, page -> {
             Set<String> duplicates = duplicateFinder.findDuplicates(page);
@@ -162,6 +163,15 @@ public final class Sweeper {
                 : log.readRoot()
                         .thenApply(stored ->
                                 stored.epoch().equals(checkpoints.getRoot().epoch()) ? names : earlierNames);
+    }
+
+    /** Fails unless a read of the root shows that no later epoch has begun. */
+    CompletableFuture<Void> requireOwnRoot() {
+        return log.readRoot().thenAccept(stored -> {
+            if (!stored.epoch().equals(checkpoints.getRoot().epoch())) {
+                throw new LeadershipLostException("The root names epoch " + stored.epoch());
+            }
+        });
     }
 
     private boolean isOwnOrEarlierFile(String name) {

@@ -38,6 +38,11 @@ public final class UploadGenerations {
     private long durableGeneration = UNKNOWN;
     private long usedGeneration = UNKNOWN;
 
+    /** The horizon that {@link #retirement} waits for. */
+    private long requestedHorizon;
+
+    private CompletableFuture<Void> retirement = CompletableFuture.completedFuture(null);
+
     public UploadGenerations(StateMachine stateMachine, Duration sweepInterval) {
         this.stateMachine = stateMachine;
         this.rotationMillis = Math.max(MIN_ROTATION_MILLIS, 2 * sweepInterval.toMillis());
@@ -65,7 +70,27 @@ public final class UploadGenerations {
 
     /** Retires the previous generation, and ends the current one if it was used. Calls must not overlap. */
     public CompletableFuture<Void> rotateIfDue() {
-        return stateMachine.decide(this::decideRotation).thenAccept(generation -> durableGeneration = generation);
+        return stateMachine
+                .decide(this::decideRotation)
+                .thenAccept(generation -> durableGeneration = generation)
+                .thenCompose(ignored -> retirement.isDone() ? retirement : checkRetirement());
+    }
+
+    /** Returns a future that completes when rotations have durably retired {@code generation}, even if it was never current. */
+    CompletableFuture<Void> retireThrough(long generation) {
+        requestedHorizon = generation + 1;
+        retirement = new CompletableFuture<>();
+        return retirement;
+    }
+
+    private CompletableFuture<Void> checkRetirement() {
+        return stateMachine
+                .decide(decision -> ShardCounter.UPLOAD_HORIZON.get(decision.getView()))
+                .thenAccept(horizon -> {
+                    if (horizon >= requestedHorizon) {
+                        retirement.complete(null);
+                    }
+                });
     }
 
     /** Returns whether {@code name} is a block object that is not referenced and never can be. */
@@ -82,7 +107,7 @@ public final class UploadGenerations {
         long generation = ShardCounter.UPLOAD_GENERATION.get(view);
         long horizon = ShardCounter.UPLOAD_HORIZON.get(view);
         long nowMillis = decision.getLeaseTimeMillis();
-        long nextGeneration = usedGeneration == generation ? generation + 1 : generation;
+        long nextGeneration = Math.max(requestedHorizon, usedGeneration == generation ? generation + 1 : generation);
         if (horizon == nextGeneration || nowMillis - ShardCounter.UPLOAD_ROTATION_TIME.get(view) < rotationMillis) {
             return generation;
         }

@@ -167,7 +167,8 @@ final class Epoch implements StateMachine, LogWriter.Listener {
                 view,
                 timeMillis,
                 new Query.LeaderTime(now, clock.getUptimeMicros(), startPosition, startMicros),
-                resumeKey);
+                resumeKey,
+                log.store().getZoneOwnership().findAdoptionToSweep());
     }
 
     /** Returns whether no successor can have removed a version yet (R34), and renews the lease for the next reads. */

@@ -12,6 +12,7 @@ import io.varve.engine.log.ShardLayout;
 import io.varve.engine.reclaim.DatabaseTasks;
 import io.varve.engine.reclaim.Eraser;
 import io.varve.engine.reclaim.InheritedErasures;
+import io.varve.engine.reclaim.LeftoverSweep;
 import io.varve.engine.reclaim.ReclaimContext;
 import io.varve.engine.reclaim.Releaser;
 import io.varve.engine.reclaim.Sweeper;
@@ -97,10 +98,12 @@ final class Maintenance {
         runTask("erasure migration", releaser::migrateShard);
         runTask("wait for erased segments", () -> InheritedErasures.awaitSegmentDeletion(reclaimContext));
 
+        LeftoverSweep leftoverSweep = new LeftoverSweep(reclaimContext, sweeper, checkpointer);
         DatabaseTasks databaseTasks = new DatabaseTasks(reclaimContext);
         repeatTask("release", options.sweepInterval(), deferUntilRecorded(() -> {
-            // It can take hours, so the release does not wait for it.
+            // These can take hours, so the release does not wait for them.
             runTask("usage migration", databaseTasks::countOldBlocks);
+            runTask("sweep for leftovers", leftoverSweep::sweepIfDue);
             return epoch.awaitPreviousLeases()
                     .thenRun(epoch::prepareExpiry)
                     .thenCompose(ignored -> runTask("expiry by policy", databaseTasks::expireByPolicies))

@@ -84,7 +84,7 @@ final class ReplicaWork extends RequestWork {
 
     private Answer answerQuery(IndexView view, byte @Nullable [] resumeKey) {
         view.runInTurnOf(this);
-        Query query = new Query(view, 0, null, resumeKey);
+        Query query = new Query(view, 0, null, resumeKey, role.findAdoptionToSweep());
         LogReplica replica = role.useReplica();
         EpochHistory history = replica.getRoot().history();
         long position = replica.getKnownPosition();

@@ -430,6 +430,11 @@ public final class Shard {
         }
 
         @Override
+        public OptionalLong findAdoptionToSweep() {
+            return log.store().getZoneOwnership().findAdoptionToSweep();
+        }
+
+        @Override
         public Response newNotLeaderResponse() {
             return Failures.newResponse(
                     FailureCode.NOT_LEADER, "Node " + context.nodeId() + " does not lead shard " + log.shard());

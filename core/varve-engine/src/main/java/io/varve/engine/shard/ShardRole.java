@@ -2,6 +2,7 @@ package io.varve.engine.shard;
 
 import io.varve.engine.log.LogReplica;
 import io.varve.protocol.v1.Response;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ interface ShardRole {
 
     /** Returns the replica, and keeps it from being discarded as idle. */
     LogReplica useReplica();
+
+    /** See {@link io.varve.engine.store.ZoneOwnership#findAdoptionToSweep}. */
+    OptionalLong findAdoptionToSweep();
 
     Response newNotLeaderResponse();
 

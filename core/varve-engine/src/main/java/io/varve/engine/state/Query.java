@@ -2,6 +2,7 @@ package io.varve.engine.state;
 
 import io.varve.engine.index.IndexView;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The input of one read, and the conditions that must hold before its answer is released. */
@@ -10,6 +11,7 @@ public final class Query {
     private final long leaderTimeMillis;
     private final @Nullable LeaderTime leaderTime;
     private final byte @Nullable [] resumeKey;
+    private final OptionalLong adoptionToSweep;
     private byte @Nullable [] nextKey;
     private long requiredPosition;
     private boolean requiresLatest;
@@ -23,7 +25,13 @@ public final class Query {
     public record LeaderTime(WallTime wallTime, long nowMicros, long startPosition, long startMicros) {}
 
     /** {@code resumeKey} is the {@link #getNextKey} of the previous turn of the same request, or null in its first turn. */
-    public Query(IndexView view, long leaderTimeMillis, @Nullable LeaderTime leaderTime, byte @Nullable [] resumeKey) {
+    public Query(
+            IndexView view,
+            long leaderTimeMillis,
+            @Nullable LeaderTime leaderTime,
+            byte @Nullable [] resumeKey,
+            OptionalLong adoptionToSweep) {
+        this.adoptionToSweep = adoptionToSweep;
         this.leaderTime = leaderTime;
         this.resumeKey = resumeKey;
         this.view = view;
@@ -52,6 +60,11 @@ public final class Query {
         long ageMicros = leaderTime.nowMicros() - (isOwn ? shardTimeMicros : leaderTime.startMicros());
         long timeMillis = leaderTime.wallTime().millis() + Math.floorDiv(-ageMicros, 1000);
         return isOwn ? timeMillis : Math.min(recordedMillis, timeMillis);
+    }
+
+    /** Returns whether the shard may still have objects that a copy left before the store's last adoption or fork (R43). */
+    public boolean awaitsLeftoverSweep() {
+        return adoptionToSweep.isPresent() && adoptionToSweep.getAsLong() != ShardCounter.SWEPT_ADOPTION_ID.get(view);
     }
 
     /** Returns the state, which on a leader includes records that are not durable yet. */

@@ -31,6 +31,8 @@ public enum ShardCounter {
     SEGMENT_WAIT_TIME(90),
     /** Every section of the shard from before this time of the shard clock is deleted or redacted (R16). */
     SEGMENT_DELETION_TIME(91),
+    /** The last adoption after which the shard was swept for leftovers (R43). It is a random id, and can decrease. */
+    SWEPT_ADOPTION_ID(45),
     /** The milliseconds for which the shard clock has stood still under a leader. */
     STOPPED_TIME(40),
     /** A log position that was reached by {@link #AGE_REFERENCE_TIME}. It dates the versions that have no shard time (R15). */

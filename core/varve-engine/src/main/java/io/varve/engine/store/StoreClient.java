@@ -71,7 +71,7 @@ public final class StoreClient implements AutoCloseable {
                 format,
                 environment,
                 environment.newEventLoop(),
-                new ZoneRegistry(store, zoneOpener, writeFailures),
+                new ZoneRegistry(store, format, zoneOpener, writeFailures),
                 writeFailures,
                 null,
                 null);
@@ -125,7 +125,7 @@ public final class StoreClient implements AutoCloseable {
 
     /** Returns the id that the cluster's nodes report. After a fork, it differs from the one in {@link #getFormat}. */
     public long getClusterId() {
-        return format.clusterId();
+        return zones.ownership.getIdentity().getClusterId();
     }
 
     public ZoneOwnership getZoneOwnership() {

@@ -20,7 +20,7 @@ public interface ZoneOpener {
         return StoreLocation.UNKNOWN;
     }
 
-    /** Like {@link #forStore(ObjectStore)}, for a process that writes to zones. */
+    /** Like {@link #forStore(ObjectStore)}, for a process that knows the store's identity. */
     static ZoneOpener forStore(ObjectStore mainStore, StoreLocation location) {
         ZoneOpener opener = forStore(mainStore);
         return new ZoneOpener() {

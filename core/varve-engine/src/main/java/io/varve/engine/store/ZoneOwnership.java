@@ -1,169 +1,162 @@
 package io.varve.engine.store;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.engine.format.ClusterFooter;
+import io.varve.engine.format.StoreIdentity;
+import io.varve.engine.format.StoreIdentity.LegacyOwnership;
 import io.varve.engine.format.ZonesFooter;
 import io.varve.storage.ByteRange;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
 
-/** R18: decides what this process may change in the zones of a stream, which a copy of the main store names too. Thread-safe. */
+/**
+ * R18: decides what this process may do with a zonal stream, which every copy of the main store names too. Thread-safe.
+ *
+ * <p>A stream is <b>own</b> if it names this cluster's id, and <b>foreign</b> if a fork has inherited it. One of an earlier release
+ * names no id. It is own if it names this store's location, and otherwise <b>undecided</b> until an adoption or a fork.
+ * Only an own stream is ever deleted, and an erasure waits for all but the foreign ones.
+ *
+ * <p>For example, an operator upgrades a copy of a crashed cluster of release 0.4.0. Its streams name the original's location, so
+ * the copy reads them and changes nothing. After a fork, the copy's erasures ignore them. After an adoption, it deletes them.
+ */
 public final class ZoneOwnership {
-    /** A seal can only stop a writer (S3), so it needs less proof than a deletion. */
-    public enum Access {
-        READ,
-        SEAL,
-        DELETE
-    }
-
-    /** What is at the URI of a stream's main store. */
-    private enum OwnerState {
-        THIS_STORE,
-        OTHER_STORE,
-        /** This cluster's objects, except {@code cluster}, which an operator deletes after a move. */
-        MOVED,
-        /** No answer, or no trace of this cluster. The URI may name the owner on another host. */
-        UNREACHABLE
-    }
-
-    private record OwnerCheck(CompletableFuture<OwnerState> state, long startNanos) {}
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(ZoneOwnership.class);
     private static final String CLUSTER_KEY = "cluster";
-    private static final String FIRST_ROOT_KEY = "shards/0/root";
+    private static final int CLUSTER_SUFFIX_BYTES = 4096;
     private static final String STOP_KEY_PREFIX = "locations/stopped-";
     private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final StoreLocation location;
 
-    @GuardedBy("this")
-    private final Map<String, OwnerCheck> checksByUri = new HashMap<>();
+    /** An adoption can replace it while the nodes run. */
+    private volatile StoreIdentity identity;
 
-    ZoneOwnership(StoreLocation location) {
+    ZoneOwnership(StoreLocation location, ObjectFormat format) {
         this.location = location;
+        identity = location.identity().getAdoptionIdsCount() > 0
+                ? location.identity()
+                : StoreIdentity.newBuilder()
+                        .setClusterId(format.clusterId())
+                        .addAdoptionIds(format.clusterId())
+                        .build();
+    }
+
+    public StoreIdentity getIdentity() {
+        return identity;
+    }
+
+    /** Returns the id of the store's last adoption, or of its first start. */
+    public long getAdoptionId() {
+        StoreIdentity current = identity;
+        return current.getAdoptionIds(current.getAdoptionIdsCount() - 1);
+    }
+
+    /** Returns the adoption under which each shard must have been swept before an erasure is complete, if there is one (R43). */
+    public OptionalLong findAdoptionToSweep() {
+        return identity.getNeedsSweep() ? OptionalLong.of(getAdoptionId()) : OptionalLong.empty();
     }
 
     public List<String> getLogStores() {
         return location.logStores();
     }
 
-    /** Returns a footer that names this process as a stream's owner. */
+    /** Returns a footer that names this process as a stream's writer. */
     public ZonesFooter.Builder newFooter() {
         return ZonesFooter.newBuilder()
-                .setOwnerUri(location.uri())
-                .setOwnerFingerprint(location.fingerprint())
+                .setClusterId(identity.getClusterId())
                 .setWriterHost(location.host())
                 .setWriterNodeId(location.nodeId());
     }
 
-    /** Returns the access to the stream with {@code zones}. The future completes on the event loop of the main {@code store}. */
-    public CompletableFuture<Access> findAccess(StoreClient store, ZonesFooter zones) {
-        if (location.isOwnWriter().test(zones.getWriterNodeId())) {
-            return CompletableFuture.completedFuture(Access.DELETE);
+    public boolean isOwn(ZonesFooter zones) {
+        StoreIdentity current = identity;
+        if (zones.hasClusterId()) {
+            return zones.getClusterId() == current.getClusterId();
         }
-        if (!zones.hasOwnerUri()) {
-            return CompletableFuture.completedFuture(Access.SEAL);
-        }
-        boolean isConfigured = zones.getZonesList().stream()
-                .anyMatch(zone -> location.logStores().stream().anyMatch(uri -> isSameLocation(uri, zone.getUri())));
-        CompletableFuture<OwnerState> ownerState = isSameLocation(zones.getOwnerUri(), location.uri())
-                ? CompletableFuture.completedFuture(OwnerState.THIS_STORE)
-                : checkOwner(store, zones.getOwnerUri()).thenApplyAsync(state -> state, store.getEventLoop());
-        // One URI can lead to a copy in another environment, and a disk image has the same fingerprint too.
-        boolean hasSameFingerprint = zones.getOwnerFingerprint().equals(location.fingerprint());
-        boolean isRestart = isConfigured
-                && (zones.getWriterHost().equals(location.host())
-                        || location.isPeerHost().test(zones.getWriterHost()));
-        CompletableFuture<Boolean> deletionCheck = hasSameFingerprint && !isRestart
-                ? hasStoppedCleanly(store, zones.getWriterNodeId())
-                : CompletableFuture.completedFuture(hasSameFingerprint);
-        return ownerState.thenCombine(deletionCheck, (state, mayDelete) -> switch (state) {
-            case THIS_STORE -> mayDelete ? Access.DELETE : Access.SEAL;
-            case OTHER_STORE -> Access.READ;
-            case MOVED -> isConfigured ? Access.DELETE : Access.READ;
-            case UNREACHABLE -> isConfigured ? Access.SEAL : Access.READ;
-        });
+        return current.getLegacyOwnership() == LegacyOwnership.BY_LOCATION
+                ? hasOwnUri(zones) && hasOwnFingerprint(zones)
+                : current.getLegacyOwnership() == LegacyOwnership.ADOPTED;
     }
 
-    /** Records that this node has handed over its shards, after which no copy of the store needs its streams for long. The future succeeds within a bounded time. */
+    public boolean isForeign(ZonesFooter zones) {
+        return zones.hasClusterId() ? !isOwn(zones) : identity.getLegacyOwnership() == LegacyOwnership.FOREIGN;
+    }
+
+    /** Returns whether the writer may have used this main store. Only a seal stops it then (R4), and a seal loses nothing (S3). */
+    public boolean needsSeal(ZonesFooter zones) {
+        return !isForeign(zones)
+                && (isOwn(zones) || !zones.hasOwnerUri() || hasOwnUri(zones) || hasOwnFingerprint(zones));
+    }
+
+    private boolean hasOwnUri(ZonesFooter zones) {
+        return zones.hasOwnerUri() && StoreLocation.containsLocation(identity.getLocationsList(), zones.getOwnerUri());
+    }
+
+    private boolean hasOwnFingerprint(ZonesFooter zones) {
+        return zones.getOwnerFingerprint().equals(identity.getLegacyFingerprint());
+    }
+
+    /**
+     * Returns whether the stream is own, and no other main store can still need it. An exact image of this store has its
+     * identity, but runs on other hosts.
+     */
+    public CompletableFuture<Boolean> mayDelete(StoreClient store, ZonesFooter zones) {
+        if (location.isOwnWriter().test(zones.getWriterNodeId())) {
+            return CompletableFuture.completedFuture(true);
+        }
+        boolean hasWriterHost = location.isPeerHost().test(zones.getWriterHost())
+                && zones.getZonesList().stream()
+                        .anyMatch(zone -> StoreLocation.containsLocation(location.logStores(), zone.getUri()));
+        return checkWithLatestIdentity(store, () -> CompletableFuture.completedFuture(isOwn(zones)))
+                .thenCompose(isOwn -> isOwn && !hasWriterHost
+                        ? hasStopRecord(store, zones.getWriterNodeId())
+                        : CompletableFuture.completedFuture(isOwn));
+    }
+
+    /** Runs {@code check}. If its result is false and the main {@code store} was adopted meanwhile, runs it again. */
+    public CompletableFuture<Boolean> checkWithLatestIdentity(
+            StoreClient store, Supplier<CompletableFuture<Boolean>> check) {
+        StoreIdentity checked = identity;
+        return check.get()
+                .thenCompose(result -> result
+                        ? CompletableFuture.completedFuture(true)
+                        : store.readFooter(CLUSTER_KEY, CLUSTER_SUFFIX_BYTES, Priority.FOREGROUND)
+                                .thenAccept(stored -> stored.ifPresent(this::updateIdentity))
+                                .thenCompose(ignored -> identity.equals(checked)
+                                        ? CompletableFuture.completedFuture(false)
+                                        : check.get()));
+    }
+
+    private synchronized void updateIdentity(Footer cluster) {
+        StoreIdentity stored =
+                cluster.parse(ObjectType.CLUSTER, ClusterFooter.parser()).getIdentity();
+        if (stored.getAdoptionIdsList().contains(getAdoptionId())) {
+            identity = stored;
+        }
+    }
+
+    /** Records that this node has handed over its shards. The future succeeds within a bounded time. */
     public CompletableFuture<Void> recordCleanStop(StoreClient store) {
         if (location.logStores().isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> result = new CompletableFuture<>();
         store.getEventLoop().schedule(STOP_TIMEOUT_NANOS, () -> result.complete(null));
-        store.createObject(STOP_KEY_PREFIX + location.nodeId(), ByteBuffer.allocate(1), Priority.FOREGROUND)
-                .whenComplete((token, error) -> result.complete(null));
+        writeStopRecord(store, location.nodeId()).whenComplete((token, error) -> result.complete(null));
         return result;
     }
 
-    private static CompletableFuture<Boolean> hasStoppedCleanly(StoreClient store, String nodeId) {
+    /** Lets a node on any host delete the own streams of node {@code nodeId}. */
+    public static CompletableFuture<?> writeStopRecord(StoreClient store, String nodeId) {
+        return store.createObject(STOP_KEY_PREFIX + nodeId, ByteBuffer.allocate(1), Priority.FOREGROUND);
+    }
+
+    private static CompletableFuture<Boolean> hasStopRecord(StoreClient store, String nodeId) {
         return store.readObject(STOP_KEY_PREFIX + nodeId, ByteRange.all(), Priority.FOREGROUND, StoredObject::token)
                 .thenApply(Optional::isPresent);
-    }
-
-    /** Returns whether {@code uri} shows an object that was just written to the main {@code store}. */
-    public CompletableFuture<Boolean> checkAlias(StoreClient store, String uri) {
-        return checkOwner(store, uri).thenApply(state -> state == OwnerState.THIS_STORE);
-    }
-
-    private static boolean isSameLocation(String firstUri, String secondUri) {
-        return StoreLocation.removeSettings(firstUri).equals(StoreLocation.removeSettings(secondUri));
-    }
-
-    private synchronized CompletableFuture<OwnerState> checkOwner(StoreClient store, String uri) {
-        long nowNanos = store.getEnvironment().nanoTime();
-        OwnerCheck check = checksByUri.get(uri);
-        if (check == null
-                || (nowNanos - check.startNanos() >= CHECK_INTERVAL_NANOS
-                        && check.state().getNow(OwnerState.UNREACHABLE) != OwnerState.THIS_STORE)) {
-            CompletableFuture<OwnerState> state = CompletableFuture.supplyAsync(
-                            () -> store.newZoneChild(uri), store.getEventLoop())
-                    .thenCompose(owner -> readOwnerState(store, owner))
-                    .exceptionally(error -> OwnerState.UNREACHABLE);
-            store.getEventLoop().schedule(CHECK_TIMEOUT_NANOS, () -> state.complete(OwnerState.UNREACHABLE));
-            state.thenAccept(result -> {
-                if (result != OwnerState.THIS_STORE) {
-                    LOGGER.warn("This cluster has used the store '{}', whose state is {}", uri, result);
-                }
-            });
-            check = new OwnerCheck(state, nowNanos);
-            checksByUri.put(uri, check);
-        }
-        return check.state();
-    }
-
-    private static CompletableFuture<OwnerState> readOwnerState(StoreClient store, StoreClient owner) {
-        return hasObjectOfCluster(owner, CLUSTER_KEY)
-                .thenCompose(hasCluster -> hasCluster
-                        ? compareStores(store, owner)
-                        : hasObjectOfCluster(owner, FIRST_ROOT_KEY)
-                                .thenApply(hasRoot -> hasRoot ? OwnerState.MOVED : OwnerState.UNREACHABLE));
-    }
-
-    private static CompletableFuture<Boolean> hasObjectOfCluster(StoreClient owner, String key) {
-        return owner.readObject(
-                        key, ByteRange.all(), Priority.FOREGROUND, object -> ObjectFormat.detectFormat(key, object))
-                .thenApply(format -> format.equals(Optional.of(owner.getFormat())));
-    }
-
-    /** Two URIs name one store if a new object in the first is in the second. */
-    private static CompletableFuture<OwnerState> compareStores(StoreClient store, StoreClient owner) {
-        String key = "probe/"
-                + HexFormat.of().toHexDigits(store.getEnvironment().getRandom().nextLong());
-        return store.createObject(key, ByteBuffer.allocate(1), Priority.FOREGROUND)
-                .thenCompose(token -> owner.readObject(key, ByteRange.all(), Priority.FOREGROUND, StoredObject::token))
-                .thenApply(found -> found.isPresent() ? OwnerState.THIS_STORE : OwnerState.OTHER_STORE)
-                .whenComplete((state, error) -> store.deleteObjects(List.of(key)));
     }
 }

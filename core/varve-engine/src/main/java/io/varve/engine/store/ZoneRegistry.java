@@ -24,9 +24,9 @@ final class ZoneRegistry {
     private final Map<String, StoreClient> clientsByUri = new HashMap<>();
     private boolean isClosed;
 
-    ZoneRegistry(ObjectStore mainStore, ZoneOpener opener, WriteFailures mainFailures) {
+    ZoneRegistry(ObjectStore mainStore, ObjectFormat format, ZoneOpener opener, WriteFailures mainFailures) {
         this.mainFailures = mainFailures;
-        ownership = new ZoneOwnership(opener.getMainLocation());
+        ownership = new ZoneOwnership(opener.getMainLocation(), format);
         this.opener = uri -> uri.equals(ZoneOpener.SUBSTITUTE_URI)
                 ? new PrefixedStore(mainStore, ZoneOpener.SUBSTITUTE_PREFIX)
                 : opener.openZone(uri);

@@ -87,7 +87,7 @@ final class SegmentRedactor {
         return StreamRecord.readRecord(store, listing.getStreamId())
                 .thenCompose(record -> findDurableSlot(listing, record, lastSlot)
                         .thenApply(durableSlot -> new Pass(listing, record, durableSlot, erasingShards)))
-                .thenCompose(pass -> listing.listWritableCopies(store)
+                .thenCompose(pass -> listing.listWritableCopies()
                         .thenCompose(copies -> pass.visitCopies(copies.stream()
                                 .filter(copy -> copy.slotKey().slot() <= lastSlot && pass.needsRead(copy.slotKey()))
                                 .toList())));

@@ -1,10 +1,10 @@
 package io.varve.engine.stream;
 
+import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.store.CorruptObjectException;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.ZoneOpener;
-import io.varve.engine.store.ZoneOwnership;
 import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.ListPage;
@@ -54,7 +54,6 @@ public final class SlotListing {
     private final Map<StoreClient, List<SlotKey>> keysByStore = new LinkedHashMap<>();
     private final Map<StoreClient, StoreClient> mainStoreByZone = new HashMap<>();
     private final Set<String> omittedZones = new HashSet<>();
-    private final Map<String, Set<Long>> otherStreamIdsByZone = new HashMap<>();
     private final NavigableSet<Long> segmentSlots = new TreeSet<>();
     private final NavigableSet<Long> usedSlots = new TreeSet<>();
     private long byteCount;
@@ -69,11 +68,19 @@ public final class SlotListing {
 
     /** Returns one listing for each stream that has keys under {@code prefix}, with the keys of all zones that answer. */
     public static CompletableFuture<List<SlotListing>> listSlots(StoreClient store, String prefix) {
-        return listSlots(store, prefix, Integer.MAX_VALUE);
+        return listSlots(store, prefix, Integer.MAX_VALUE, /* listsForeignZones= */ true);
     }
 
-    /** Like {@link #listSlots(StoreClient, String)}, and keeps the keys of at most {@code maxSlotCount} slots of each stream. */
+    /**
+     * Like {@link #listSlots(StoreClient, String)}, for deletions. It keeps the keys of at most {@code maxSlotCount} slots of each
+     * stream, and omits the zones of a foreign stream, whose keys belong to the cluster that this one was forked from (R18).
+     */
     static CompletableFuture<List<SlotListing>> listSlots(StoreClient store, String prefix, int maxSlotCount) {
+        return listSlots(store, prefix, maxSlotCount, /* listsForeignZones= */ false);
+    }
+
+    private static CompletableFuture<List<SlotListing>> listSlots(
+            StoreClient store, String prefix, int maxSlotCount, boolean listsForeignZones) {
         Map<Long, SlotListing> listings = new TreeMap<>();
         Function<Long, SlotListing> listingFactory = streamId -> new SlotListing(streamId, maxSlotCount);
         return store.listPages(prefix, page -> {
@@ -90,7 +97,7 @@ public final class SlotListing {
                 .thenCompose(ignored -> prefix.equals(StreamLayout.SLOT_PREFIX)
                         ? addStreamsWithoutZones(store, listings, listingFactory)
                         : CompletableFuture.<Void>completedFuture(null))
-                .thenCompose(ignored -> listZones(store, prefix, listings))
+                .thenCompose(ignored -> listZones(store, prefix, listings, listsForeignZones))
                 .thenApply(ignored -> List.copyOf(listings.values()));
     }
 
@@ -114,8 +121,14 @@ public final class SlotListing {
     }
 
     /** Returns no URI if the list is lost or damaged. That matters only until the stream is trimmed to its end. */
-    private CompletableFuture<List<String>> readZoneUris(StoreClient store) {
-        return StreamZones.readUris(store, streamId)
+    private CompletableFuture<List<String>> readZoneUris(StoreClient store, boolean listsForeignZones) {
+        return StreamZones.readFooter(store, streamId)
+                .thenApply(footer -> footer.getZonesList().stream()
+                        .map(ZonesFooter.Zone::getUri)
+                        .filter(uri -> listsForeignZones
+                                || uri.equals(ZoneOpener.SUBSTITUTE_URI)
+                                || !store.getZoneOwnership().isForeign(footer))
+                        .toList())
                 .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof CorruptObjectException damage
                         ? StreamRecord.readRecord(store, streamId).thenApply(record -> {
                             zonesDamage = record.trimSlot() < record.endSlot() ? damage : null;
@@ -129,13 +142,14 @@ public final class SlotListing {
         return Optional.ofNullable(zonesDamage);
     }
 
-    private static CompletableFuture<?> listZones(StoreClient store, String prefix, Map<Long, SlotListing> listings) {
+    private static CompletableFuture<?> listZones(
+            StoreClient store, String prefix, Map<Long, SlotListing> listings, boolean listsForeignZones) {
         Map<String, Map<Long, SlotListing>> listingsByUri = new TreeMap<>();
         List<SlotListing> zonalListings = listings.values().stream()
                 .filter(listing -> StreamLayout.isZonal(listing.streamId))
                 .toList();
         return Futures.collectResults(zonalListings.stream()
-                        .map(listing -> listing.readZoneUris(store))
+                        .map(listing -> listing.readZoneUris(store, listsForeignZones))
                         .toList())
                 .thenCompose(uris -> {
                     for (int index = 0; index < uris.size(); index++) {
@@ -217,23 +231,14 @@ public final class SlotListing {
     /** Adds those of {@code entries} that belong to one of {@code listings}. */
     private static void addEntries(
             StoreClient store, String zoneUri, List<ListPage.Entry> entries, Map<Long, SlotListing> listings) {
-        Set<Long> otherStreamIds = new HashSet<>();
         for (ListPage.Entry entry : entries) {
             StreamLayout.parseSlotKey(entry.key()).ifPresent(id -> {
                 SlotListing listing = listings.get(id.streamId());
                 if (listing != null) {
                     listing.addEntry(store, zoneUri, entry, id.slot());
-                } else if (isSegment(entry)) {
-                    otherStreamIds.add(id.streamId());
                 }
             });
         }
-        listings.values().forEach(listing -> listing.otherStreamIdsByZone.put(zoneUri, otherStreamIds));
-    }
-
-    /** Returns the streams whose segments were listed in {@code zoneUri} beside this one's, and ignored. */
-    Set<Long> getOtherStreamIds(String zoneUri) {
-        return otherStreamIdsByZone.getOrDefault(zoneUri, Set.of());
     }
 
     public long getStreamId() {
@@ -261,14 +266,18 @@ public final class SlotListing {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** R18: deletes nothing in a zone unless the stream belongs to this main store. */
     private CompletableFuture<Void> deleteKeys(StoreClient store, List<String> keys) {
-        StoreClient mainStore = mainStoreByZone.get(store);
-        return mainStore == null || keys.isEmpty()
+        return keys.isEmpty()
                 ? store.deleteObjects(keys)
-                : StreamZones.findAccess(mainStore, streamId)
-                        .thenCompose(access ->
-                                store.deleteObjects(access == ZoneOwnership.Access.DELETE ? keys : List.of()));
+                : mayDelete(store).thenCompose(mayDelete -> store.deleteObjects(mayDelete ? keys : List.of()));
+    }
+
+    /** R18: the keys in a zone may belong to another copy of the main store. */
+    private CompletableFuture<Boolean> mayDelete(StoreClient store) {
+        StoreClient mainStore = mainStoreByZone.get(store);
+        return mainStore == null
+                ? CompletableFuture.completedFuture(true)
+                : StreamZones.mayDelete(mainStore, streamId, store);
     }
 
     private static List<String> findGarbage(List<SlotKey> keys, StreamRecord record) {
@@ -313,13 +322,12 @@ public final class SlotListing {
                 .toList();
     }
 
-    /** R18: omits the copies in zones unless the stream belongs to {@code mainStore}. */
-    CompletableFuture<List<SegmentCopy>> listWritableCopies(StoreClient mainStore) {
-        return (mainStoreByZone.isEmpty()
-                        ? CompletableFuture.completedFuture(true)
-                        : StreamZones.findAccess(mainStore, streamId).thenApply(ZoneOwnership.Access.DELETE::equals))
-                .thenApply(isOwner -> listSegmentCopies().stream()
-                        .filter(copy -> isOwner || !mainStoreByZone.containsKey(copy.store()))
+    /** Omits the copies that this process must not change. */
+    CompletableFuture<List<SegmentCopy>> listWritableCopies() {
+        List<StoreClient> stores = List.copyOf(keysByStore.keySet());
+        return Futures.collectResults(stores.stream().map(this::mayDelete).toList())
+                .thenApply(permissions -> listSegmentCopies().stream()
+                        .filter(copy -> permissions.get(stores.indexOf(copy.store())))
                         .toList());
     }
 

@@ -66,7 +66,6 @@ final class StreamCollector {
     private final Map<Long, Activity> activityByStream = new HashMap<>();
     private final Map<Integer, DeletionRequest> nextDeletionsByShard = new LinkedHashMap<>();
     private final SegmentRedactor redactor;
-    private final ForeignStreams foreignStreams;
     private CompletableFuture<Void> redaction = CompletableFuture.completedFuture(null);
     private final Set<Long> watchedStreamIds = new HashSet<>();
     private boolean watchesAllStreams;
@@ -81,7 +80,6 @@ final class StreamCollector {
         this.logStores = options.logStores();
         this.maxListedSlotCount = options.maxListedSlotCount();
         this.redactor = new SegmentRedactor(store, roots);
-        this.foreignStreams = new ForeignStreams(logStores);
     }
 
     void watchStream(long streamId) {
@@ -136,9 +134,7 @@ final class StreamCollector {
         SlotListing.listSlots(store, StreamLayout.SLOT_PREFIX, maxListedSlotCount)
                 .whenComplete((listings, error) -> {
                     // A zone that was not listed can hold later segments than the others.
-                    if (error == null
-                            && listings.stream().noneMatch(listing -> listing.omitsAnyZone(logStores))
-                            && !foreignStreams.detectStreams(listings)) {
+                    if (error == null && listings.stream().noneMatch(listing -> listing.omitsAnyZone(logStores))) {
                         updateDeletionWaits(listings, deletions, mayRedact);
                     } else {
                         deletions.forEach(this::deferRequest);

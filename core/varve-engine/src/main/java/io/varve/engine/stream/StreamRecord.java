@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 public record StreamRecord(long streamId, long trimSlot, long durableSlot, long endSlot, String token) {
     static final long OPEN = Long.MAX_VALUE;
 
+    /** No writer reaches this slot. */
+    private static final long DISCARDED_END_SLOT = 1L << 50;
+
     private static final int SUFFIX_BYTES = 64;
 
     /** Reads the record of a stream that a root or a slot names. */
@@ -55,6 +58,14 @@ public record StreamRecord(long streamId, long trimSlot, long durableSlot, long 
                         () -> new CorruptObjectException(record.getKey(), "was created by another writer"))));
     }
 
+    /** Records that no slot of a stream from another copy of the store is needed. Returns false if it already has another record. */
+    static CompletableFuture<Boolean> createDiscardedRecord(StoreClient store, long streamId) {
+        StreamRecord record = new StreamRecord(streamId, DISCARDED_END_SLOT, 0, DISCARDED_END_SLOT, "");
+        return store.createObject(record.getKey(), record.encodeObject(store), Priority.BACKGROUND)
+                .thenCompose(ignored -> readRecord(store, streamId))
+                .thenApply(stored -> stored.endSlot == DISCARDED_END_SLOT);
+    }
+
     public boolean hasEnded() {
         return endSlot != OPEN;
     }
@@ -67,8 +78,8 @@ public record StreamRecord(long streamId, long trimSlot, long durableSlot, long 
     /** Publishes the trim position and the durable slot. The result is empty if the stored record has changed. */
     CompletableFuture<Optional<StreamRecord>> publishProgress(
             StoreClient store, long newTrimSlot, long newDurableSlot) {
-        return new StreamRecord(streamId, newTrimSlot, newDurableSlot, endSlot, token)
-                .swapRecord(store, Priority.UNHEDGED);
+        return swapRecord(
+                store, new StreamRecord(streamId, newTrimSlot, newDurableSlot, endSlot, token), Priority.UNHEDGED);
     }
 
     /** Like {@link #publishProgress}, for the trim position alone. */
@@ -78,12 +89,21 @@ public record StreamRecord(long streamId, long trimSlot, long durableSlot, long 
 
     /** Publishes {@code slot} as the end. The result is empty if the stored record has changed. */
     CompletableFuture<Optional<StreamRecord>> publishEnd(StoreClient store, long slot) {
-        return new StreamRecord(streamId, trimSlot, durableSlot, slot, token).swapRecord(store, Priority.CRITICAL);
+        return swapRecord(store, new StreamRecord(streamId, trimSlot, durableSlot, slot, token), Priority.CRITICAL);
     }
 
-    private CompletableFuture<Optional<StreamRecord>> swapRecord(StoreClient store, Priority priority) {
-        return store.swapObject(getKey(), token, encodeObject(store), priority)
-                .thenApply(swapped -> swapped.map(this::withToken));
+    /** A rewrite of the store's objects changes the token alone. No content repeats (R2), so an equal record is still this version. */
+    private CompletableFuture<Optional<StreamRecord>> swapRecord(
+            StoreClient store, StreamRecord next, Priority priority) {
+        return store.swapObject(getKey(), token, next.encodeObject(store), priority)
+                .thenCompose(swapped -> swapped.isPresent()
+                        ? CompletableFuture.completedFuture(swapped.map(next::withToken))
+                        : readRecord(store, streamId)
+                                .exceptionally(error -> this)
+                                .thenCompose(stored -> !stored.token.equals(token)
+                                                && stored.withToken(token).equals(this)
+                                        ? stored.swapRecord(store, next, priority)
+                                        : CompletableFuture.completedFuture(Optional.empty())));
     }
 
     private ByteBuffer encodeObject(StoreClient store) {

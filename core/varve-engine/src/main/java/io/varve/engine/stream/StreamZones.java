@@ -7,13 +7,13 @@ import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.ZoneOpener;
-import io.varve.engine.store.ZoneOwnership;
 import io.varve.protocol.runtime.Futures;
 import io.varve.storage.StorageException;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -30,7 +30,7 @@ public final class StreamZones {
 
     private StreamZones() {}
 
-    /** Writes a fresh marker to each of {@code uris}, and fails unless all are confirmed and pass {@code check}. If {@code maySubstitute}, the main store replaces the first that fails. */
+    /** Writes a fresh marker to each of {@code uris}, and fails unless all belong to this cluster, confirm it and pass {@code check}. If {@code maySubstitute}, the main store replaces the first that fails. */
     static CompletableFuture<List<Zone>> createMarkers(
             StoreClient store, ZoneCheck check, List<String> uris, boolean maySubstitute) {
         AtomicBoolean hasSubstitute = new AtomicBoolean(!maySubstitute || uris.contains(ZoneOpener.SUBSTITUTE_URI));
@@ -40,7 +40,8 @@ public final class StreamZones {
                                     .map(uri -> newZone(store, uri))
                                     .toList();
                             return zones.stream()
-                                    .map(zone -> writeMarker(zone, zones, check)
+                                    .map(zone -> claimZone(store, zone)
+                                            .thenCompose(ignored -> writeMarker(zone, zones, check))
                                             .exceptionallyComposeAsync(
                                                     error -> hasSubstitute.getAndSet(true)
                                                             ? CompletableFuture.failedFuture(error)
@@ -73,6 +74,19 @@ public final class StreamZones {
                 uri, store.newZoneChild(uri), store.getEnvironment().getRandom().nextLong());
     }
 
+    /** A claim that takes longer continues, and the next attempt to use the zone finds its result. */
+    private static CompletableFuture<Void> claimZone(StoreClient store, Zone zone) {
+        CompletableFuture<Void> claim = ZoneOwner.claimZone(store, zone.uri()).copy();
+        store.getEventLoop()
+                .schedule(
+                        MARKER_TIMEOUT.toNanos(),
+                        () -> claim.completeExceptionally(new StorageException(
+                                "The log store '" + zone.uri() + "' did not show its owner in "
+                                        + MARKER_TIMEOUT.toSeconds() + " s",
+                                null)));
+        return claim;
+    }
+
     /** S8: sends one attempt only, because a second could arrive after the zone has lost its data. */
     private static CompletableFuture<Zone> writeMarker(Zone zone, List<Zone> zones, ZoneCheck check) {
         CompletableFuture<Zone> write = zone.store()
@@ -100,15 +114,20 @@ public final class StreamZones {
         ZonesFooter.Builder builder = store.getZoneOwnership().newFooter();
         zones.forEach(zone -> builder.addZonesBuilder().setUri(zone.uri()).setMarker(zone.marker()));
         ZonesFooter footer = builder.build();
-        String key = StreamLayout.getZonesKey(streamId);
-        ByteBuffer object =
-                store.getFormat().encodeObject(key, ObjectType.STREAM_ZONES, List.of(), footer.toByteString());
-        return store.createObject(key, object, Priority.CRITICAL).thenAccept(token -> {
+        return createFooter(store, streamId, footer).thenAccept(token -> {
             if (token.isEmpty()) {
-                throw new CorruptObjectException(key, "was created by another writer");
+                throw new CorruptObjectException(StreamLayout.getZonesKey(streamId), "was created by another writer");
             }
             store.getZonesByStream().put(streamId, footer);
         });
+    }
+
+    /** The result is empty if the stream already has another list. */
+    static CompletableFuture<Optional<String>> createFooter(StoreClient store, long streamId, ZonesFooter footer) {
+        String key = StreamLayout.getZonesKey(streamId);
+        ByteBuffer object =
+                store.getFormat().encodeObject(key, ObjectType.STREAM_ZONES, List.of(), footer.toByteString());
+        return store.createObject(key, object, Priority.CRITICAL);
     }
 
     /** Returns the zones of {@code streamId}, with clients that are children of {@code store}. */
@@ -119,43 +138,32 @@ public final class StreamZones {
                         .toList());
     }
 
-    /** R18: returns what this process may change in the zones of {@code streamId}, and warns unless it may delete. */
-    static CompletableFuture<ZoneOwnership.Access> findAccess(StoreClient store, long streamId) {
+    /** R18: returns whether this process may delete or redact the segments of {@code streamId} in {@code zone}, and warns if not. */
+    static CompletableFuture<Boolean> mayDelete(StoreClient store, long streamId, StoreClient zone) {
         return readFooter(store, streamId)
-                .thenCompose(footer -> store.getZoneOwnership().findAccess(store, footer))
-                .thenApply(access -> {
-                    if (access != ZoneOwnership.Access.DELETE) {
+                .thenCompose(footer -> store.getZoneOwnership().mayDelete(store, footer))
+                .thenCompose(isOwn ->
+                        isOwn ? ZoneOwner.permitsDeletion(store, zone) : CompletableFuture.completedFuture(false))
+                .thenApply(mayDelete -> {
+                    if (!mayDelete) {
                         LOGGER.warn(
-                                "The zones keep the segments under '{}', and erasures wait for them, because this store may be a copy. If it is none, restart the nodes with --adopt-zonal-log",
+                                "The zones keep the segments under '{}', and erasures wait for them, because this store may be a copy. If it is none, run 'varve store adopt'",
                                 StreamLayout.getSlotPrefix(streamId));
                     }
-                    return access;
+                    return mayDelete;
                 });
     }
 
-    /** R18: fails unless this process may write seals to the zones of {@code streamId}. */
-    static CompletableFuture<Void> requireSealAccess(StoreClient store, long streamId) {
+    /** Like {@link #readFooter}. The result is empty if the list is absent or damaged. */
+    static CompletableFuture<Optional<ZonesFooter>> findFooter(StoreClient store, long streamId) {
         return readFooter(store, streamId)
-                .thenCompose(footer -> store.getZoneOwnership()
-                        .findAccess(store, footer)
-                        .thenAccept(access -> {
-                            if (access == ZoneOwnership.Access.READ) {
-                                throw new CorruptObjectException(
-                                        StreamLayout.getZonesKey(streamId),
-                                        "names a zonal log of the store '" + footer.getOwnerUri()
-                                                + "', which a copy of that store must not change. If this store is no copy, start the nodes with --adopt-zonal-log");
-                            }
-                        }));
+                .thenApply(Optional::of)
+                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof CorruptObjectException
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error));
     }
 
-    static CompletableFuture<List<String>> readUris(StoreClient store, long streamId) {
-        return readFooter(store, streamId)
-                .thenApply(footer -> footer.getZonesList().stream()
-                        .map(ZonesFooter.Zone::getUri)
-                        .toList());
-    }
-
-    private static CompletableFuture<ZonesFooter> readFooter(StoreClient store, long streamId) {
+    static CompletableFuture<ZonesFooter> readFooter(StoreClient store, long streamId) {
         ZonesFooter cached = store.getZonesByStream().get(streamId);
         if (cached != null) {
             return CompletableFuture.completedFuture(cached);

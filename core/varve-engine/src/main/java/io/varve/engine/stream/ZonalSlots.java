@@ -102,18 +102,19 @@ final class ZonalSlots implements Slots {
     @Override
     public CompletableFuture<Long> sealSlots(
             long firstSlot, Walker walker, CompletableFuture<TailListing> listing, StoreClient untimedStore) {
-        return StreamZones.requireSealAccess(store, streamId)
-                .thenCompose(ignored -> sealBatch(firstSlot, listing, new ZonalSlots(untimedStore, streamId)));
+        return sealBatch(firstSlot, listing, new ZonalSlots(untimedStore, streamId));
     }
 
     private CompletableFuture<Long> sealBatch(
             long firstSlot, CompletableFuture<TailListing> listing, ZonalSlots untimedSlots) {
-        return loadZones().thenCompose(zones -> {
-            List<CompletableFuture<Boolean>> seals = LongStream.range(firstSlot, firstSlot + SEAL_BATCH_SIZE)
-                    .mapToObj(slot -> sealKey(zones, StreamLayout.getSlotKey(streamId, slot)))
-                    .toList();
-            return findSealedSlot(firstSlot, seals.iterator(), listing, untimedSlots);
-        });
+        return StreamZones.readFooter(store, streamId)
+                .thenCompose(footer -> loadZones().thenCompose(zones -> {
+                    boolean needsSeal = store.getZoneOwnership().needsSeal(footer);
+                    List<CompletableFuture<Boolean>> seals = LongStream.range(firstSlot, firstSlot + SEAL_BATCH_SIZE)
+                            .mapToObj(slot -> sealKey(zones, StreamLayout.getSlotKey(streamId, slot), needsSeal))
+                            .toList();
+                    return findSealedSlot(firstSlot, seals.iterator(), listing, untimedSlots);
+                }));
     }
 
     /** Two seals in one slot stop the writer, so no later request needs the timeout that protects it. */
@@ -142,17 +143,22 @@ final class ZonalSlots implements Slots {
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
-    /** Returns true if two zones hold a seal, or false once the segment survives the loss of a zone. */
-    private CompletableFuture<Boolean> sealKey(List<Zone> zones, String key) {
+    /**
+     * Returns true if two zones hold a seal, or false once the segment survives the loss of a zone. Unless the stream {@code
+     * needsSeal}, its writer belongs to another main store (R18), so an empty key counts as a seal and the zones stay unchanged.
+     */
+    private CompletableFuture<Boolean> sealKey(List<Zone> zones, String key, boolean needsSeal) {
         ByteBuffer seal = store.getFormat().encodeObject(key, ObjectType.SEAL, List.of(), ByteString.EMPTY);
         ZoneVote vote = new ZoneVote(ZoneVote.WALKER_TIMEOUT_NANOS);
         for (Zone zone : zones) {
             vote.addReply(
                     zone,
-                    createObject(zone, key, seal, vote)
-                            .thenCompose(token -> token.isPresent()
-                                    ? CompletableFuture.completedFuture(Optional.empty())
-                                    : SingleStoreSlots.readWinner(zone.store(), key, key, suffixEstimator)));
+                    !needsSeal
+                            ? readKey(zone.store(), key)
+                            : createObject(zone, key, seal, vote)
+                                    .thenCompose(token -> token.isPresent()
+                                            ? CompletableFuture.completedFuture(Optional.empty())
+                                            : SingleStoreSlots.readWinner(zone.store(), key, key, suffixEstimator)));
         }
         vote.tie.thenAccept(holder -> Futures.propagateResult(copyToMainStore(holder.store(), key), vote.majority));
         return vote.majority.thenApply(Optional::isEmpty);

@@ -13,6 +13,7 @@ import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.store.Footer;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
+import io.varve.engine.store.StoreLocation;
 import io.varve.engine.stream.Redaction;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.engine.stream.StreamRecord;
@@ -102,7 +103,9 @@ final class StreamInvariants {
                         .getZonesList()
                         .forEach(zone -> getStream(streamId)
                                 .markerKeysByZone
-                                .put(zone.getUri(), StreamLayout.getMarkerKey(zone.getMarker()))));
+                                .put(
+                                        StoreLocation.removeQuery(zone.getUri()),
+                                        StreamLayout.getMarkerKey(zone.getMarker()))));
         StreamLayout.parseSlotKey(key)
                 .ifPresent(id -> checkSlot(
                         id,

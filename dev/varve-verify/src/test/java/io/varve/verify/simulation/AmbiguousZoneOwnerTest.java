@@ -2,18 +2,22 @@ package io.varve.verify.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.varve.client.Erasure;
-import io.varve.client.VarveClient;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.simulator.FaultKind;
+import io.varve.testkit.SimulatedProcess;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** R18: after all nodes have stopped, a new node cannot tell whether its main store is the original or a copy. */
+/** R18: after all nodes have crashed, erasures wait for the zonal log until the writer's host or the operator shows whose it is. */
 class AmbiguousZoneOwnerTest {
     private static final String[] ZONES = {"zone-a", "zone-b", "zone-c"};
 
@@ -32,76 +36,47 @@ class AmbiguousZoneOwnerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An unreachable owner URI may be the original of a copy",
-            withExceptions = AssertionError.class)
-    void erasureCompletesAfterAddressChange() {
-        moveMainStore();
-
-        verifyErasure("moved");
-    }
-
-    @Test
     void erasureCompletesAfterAddressChangeWithAdoption() {
-        moveMainStore();
-        fixture.adoptsZonalLog = true;
+        fixture.copyStore("production", "moved");
+        fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
+        fixture.adoptStore("moved");
 
-        verifyErasure("moved");
+        assertErased(startErasure("b", "moved"));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A stopped upgrade looks like its rehearsal on a copy",
-            withExceptions = AssertionError.class)
-    void erasureCompletesAfterStoppedUpgrade() {
-        fixture.clearStreamOwners("production");
+    void erasureAfterUpgradeWithoutOwnersWaitsForAdoption() {
+        fixture.removeIdentity("production", /* recordsOwners= */ false, ZONES);
 
-        verifyErasure("production");
+        verifyWaitForAdoption(startErasure("a", "production"), "production");
+        assertThat(fixture.listKeys(ZONES[0])).contains("owner");
     }
 
     @Test
-    void erasureCompletesAfterStoppedUpgradeWithAdoption() {
-        fixture.clearStreamOwners("production");
-        fixture.adoptsZonalLog = true;
+    void erasureAfterRehearsalOfUpgradeWaitsForFork() {
+        fixture.removeIdentity("production", /* recordsOwners= */ true, ZONES);
+        fixture.copyStore("production", "rehearsal");
+        Erasure erasure = startErasure("a", "rehearsal");
+        assertPending(erasure);
 
-        verifyErasure("production");
+        fixture.forkStore("rehearsal");
+        fixture.runSeconds(120);
+
+        assertThat(fixture.environment.await(erasure.isCompleteAsync())).isTrue();
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(segmentKeys);
     }
 
     @Test
     void erasureCompletesAfterRestartOnSameHost() {
-        verifyErasure("production");
+        assertErased(startErasure("a", "production"));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "On a new host, the owner URI may lead to a disk image",
-            withExceptions = AssertionError.class)
-    void erasureCompletesAfterRestartOnNewHost() {
-        verifyErasure("b", "production");
-    }
+    @ParameterizedTest
+    @ValueSource(strings = {"production", "proxy"})
+    void erasureOnNewHostWaitsForAdoption(String uri) {
+        fixture.addAlias("production", "proxy");
 
-    @Test
-    void nodeOnNewHostCommitsThroughAlias() {
-        commitThroughAliasOnNewHost();
-
-        assertThat(fixture.readVersions("b:7400")).containsOnly(2L);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "On a new host, the owner URI may lead to a disk image",
-            withExceptions = AssertionError.class)
-    void nodeOnNewHostDeletesSegmentsThroughAlias() {
-        commitThroughAliasOnNewHost();
-
-        assertThat(fixture.listKeys(ZONES[0])).doesNotContainAnyElementsOf(segmentKeys);
-    }
-
-    @Test
-    void erasureCompletesAfterRestartOnNewHostWithAdoption() {
-        fixture.adoptsZonalLog = true;
-
-        verifyErasure("b", "production");
+        verifyWaitForAdoption(startErasure("b", uri), uri);
     }
 
     @Test
@@ -109,70 +84,102 @@ class AmbiguousZoneOwnerTest {
         fixture.startNode("b", "production", ZONES);
         fixture.runSeconds(30);
 
-        verifyErasure("production");
+        assertErased(startErasure("a", "production"));
     }
 
+    /** Such an image is outside the failure model, and equals a restart. */
     @Test
-    @ExpectedToFail(
-            value = "A disk image with the same URI, zones and host looks like a restart",
-            withExceptions = AssertionError.class)
-    void nodeOnDiskImageWithEqualHostDeletesNothing() {
-        fixture.copyStore("production", "staging");
+    void diskImageWithEqualUriZonesAndHostTakesOverTheLog() {
+        fixture.copyStore("production", "image");
         fixture.fingerprintUri = uri -> "production";
         fixture.reportedUri = uri -> "production";
 
-        fixture.startNode("a", "staging", ZONES);
-        fixture.runSeconds(60);
-
-        assertThat(fixture.listKeys(ZONES[0])).containsAll(segmentKeys);
+        assertErased(startErasure("a", "image"));
     }
 
-    @Test
-    void nodeOnDiskImageWithEqualUriAndLogStoresDeletesNothing() {
-        fixture.fingerprintUri = uri -> "production";
-        nodeOnCopyWithEqualUriAndLogStoresDeletesNothing();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void interruptedCommandAdmitsOneStoreAndCanBeRepeated(boolean isAdoption) {
+        int interruptedRunCount = 0;
+        for (boolean isComplete = false; !isComplete; interruptedRunCount++) {
+            isComplete = new AmbiguousZoneOwnerTest().interruptCommand(isAdoption, interruptedRunCount);
+        }
+        assertThat(interruptedRunCount).isGreaterThan(2);
     }
 
-    @Test
-    void nodeOnCopyWithEqualUriAndLogStoresDeletesNothing() {
-        fixture.copyStore("production", "staging");
-        fixture.reportedUri = uri -> "production";
-        fixture.startNode("b", "staging", ZONES);
-        fixture.runSeconds(60);
+    /** Kills the command after {@code changeCount} changes to the stores. Returns whether it had finished by then. */
+    private boolean interruptCommand(boolean isAdoption, int changeCount) {
+        fixture.copyStore("production", "copy");
+        SimulatedProcess operator = fixture.testbed.startProcess("operator");
+        CompletableFuture<?> command =
+                isAdoption ? fixture.startAdoption(operator, "copy") : fixture.startFork(operator, "copy");
+        List<String> state = readTokens();
+        for (int seenCount = 0; seenCount < changeCount && !command.isDone(); ) {
+            fixture.environment.runFor(Duration.ofMillis(2));
+            List<String> nextState = readTokens();
+            seenCount += nextState.equals(state) ? 0 : 1;
+            state = nextState;
+        }
+        boolean isComplete = command.isDone();
+        operator.kill();
+        fixture.runSeconds(1);
 
-        assertThat(fixture.listKeys(ZONES[0])).containsAll(segmentKeys);
+        List<String> clusterIds = Stream.of("production", "copy")
+                .flatMap(uri -> findClusterId(uri).stream())
+                .toList();
+        assertThat(clusterIds).doesNotHaveDuplicates();
+        if (isAdoption) {
+            fixture.adoptStore("copy");
+            assertErased(startErasure("b", "copy"));
+        } else {
+            fixture.forkStore("copy");
+            assertThat(findClusterId("copy")).isPresent().isNotEqualTo(findClusterId("production"));
+            fixture.startNode("a", "production", ZONES);
+            assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+        }
+        return isComplete;
     }
 
-    private void commitThroughAliasOnNewHost() {
-        fixture.addAlias("production", "proxy");
-        fixture.startNode("b", "proxy", ZONES);
-        fixture.commitToAll(fixture.newClientBuilder("b:7400").build());
-        fixture.runSeconds(60);
+    private List<String> readTokens() {
+        return Stream.of("production", "copy", ZONES[0], ZONES[1], ZONES[2])
+                .flatMap(uri -> fixture.listKeys(uri).stream()
+                        .filter(key -> !key.startsWith("shards/") && !key.startsWith("log/"))
+                        .map(key -> uri + key + fixture.readObject(uri, key).token()))
+                .toList();
     }
 
-    private void moveMainStore() {
-        fixture.copyStore("production", "moved");
-        fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
+    /** Returns the id under which a node could start on {@code uri}. */
+    private Optional<String> findClusterId(String uri) {
+        return fixture.environment.await(fixture.openNode(fixture.testbed.startProcess("probe"), uri)
+                .handle((node, error) -> Optional.ofNullable(node)
+                        .map(opened -> opened.getStatus().getClusterId())));
     }
 
-    private void verifyErasure(String uri) {
-        verifyErasure("a", uri);
-    }
-
-    private void verifyErasure(String host, String uri) {
+    private Erasure startErasure(String host, String uri) {
         fixture.startNode(host, uri, ZONES);
-        VarveClient client = fixture.newClientBuilder(host + ":7400").build();
         fixture.runSeconds(15);
-        fixture.environment.await(client.dropDatabaseAsync("tenant0"));
+        assertThat(fixture.readVersions(host + ":7400")).containsOnly(1L);
+        Erasure erasure = fixture.dropDatabase(host + ":7400", "tenant0");
+        fixture.runSeconds(120);
+        return erasure;
+    }
+
+    private void verifyWaitForAdoption(Erasure erasure, String uri) {
+        assertPending(erasure);
+
+        fixture.adoptStore(uri);
         fixture.runSeconds(120);
 
-        Erasure erasure =
-                fixture.environment.await(client.getDatabase("tenant0").getErasureAsync());
-        assertSoftly(softly -> {
-            softly.assertThat(fixture.environment.await(erasure.isCompleteAsync()))
-                    .as("erasure is complete")
-                    .isTrue();
-            softly.assertThat(fixture.listKeys(ZONES[0])).doesNotContainAnyElementsOf(segmentKeys);
-        });
+        assertErased(erasure);
+    }
+
+    private void assertPending(Erasure erasure) {
+        assertThat(fixture.environment.await(erasure.isCompleteAsync())).isFalse();
+        assertThat(fixture.listKeys(ZONES[0])).containsAll(segmentKeys);
+    }
+
+    private void assertErased(Erasure erasure) {
+        assertThat(fixture.environment.await(erasure.isCompleteAsync())).isTrue();
+        assertThat(fixture.listKeys(ZONES[0])).doesNotContainAnyElementsOf(segmentKeys);
     }
 }

@@ -29,6 +29,8 @@ class IdentityScenarioTest implements Scenario {
         RunningNode original = fixture.startNode("a", "production");
         VarveClient client = fixture.createDatabases("a:7400");
         fixture.copyStore("production", "staging");
+        // A disk image has the cluster's id too.
+        fixture.fingerprintUri = uri -> "production";
         fixture.startNode("b", "staging");
 
         fixture.commitToAll(fixture.newClientBuilder("b:7400").build());
@@ -185,6 +187,7 @@ class IdentityScenarioTest implements Scenario {
         fixture.stopNode(second);
         if (isCopy) {
             fixture.copyStore("production", "staging");
+            fixture.forkStore("staging");
             fixture.startNode("b", "staging");
             fixture.runSeconds(10);
         } else {

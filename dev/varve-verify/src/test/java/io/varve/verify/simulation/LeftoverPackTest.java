@@ -6,16 +6,13 @@ import com.google.common.collect.Maps;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.BackupProgress;
 import io.varve.protocol.BlockCodec;
-import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.Request;
 import io.varve.storage.ListPage;
 import io.varve.storage.memory.MemoryObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S5: a stopped store gets all objects of an earlier copy, and keeps the packs of the run that the copy lacks. */
 class LeftoverPackTest {
@@ -45,22 +42,6 @@ class LeftoverPackTest {
         scenario.runSeconds(30);
 
         scenario.assertStoreIsIntact(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Only the release of a pack starts a sweep of its directory",
-            withExceptions = AssertionError.class)
-    void erasureDeletesPackOfDiscardedRun() {
-        discardRun();
-        scenario.second.takeOver(0);
-
-        scenario.awaitVersion(scenario.second.sendRequest(
-                0, scenario.newRequest().setDropDatabase(DropDatabase.getDefaultInstance())));
-        scenario.runSeconds(120);
-
-        assertThat(scenario.objects.list("shards/0/pack/", null).join().entries())
-                .isEmpty();
     }
 
     private void discardRun() {

@@ -1,8 +1,14 @@
 package io.varve.verify.simulation;
 
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import io.varve.client.CommitResult;
+import io.varve.client.Erasure;
 import io.varve.client.VarveClient;
+import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.format.ZonesFooter;
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.identity.StoreAdoption;
 import io.varve.engine.shard.EngineOptions;
 import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
@@ -21,6 +27,7 @@ import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.Testbed;
 import io.varve.testkit.VirtualEnvironment;
 import io.varve.testkit.VirtualStore;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +47,11 @@ final class MultiStoreFixture {
     /** Replaces the URI that later nodes know their store by. */
     UnaryOperator<String> reportedUri = UnaryOperator.identity();
 
-    boolean adoptsZonalLog;
+    /** Applies to later adoptions. */
+    boolean allowsRollback;
+
+    /** Wraps the main store of later nodes. */
+    UnaryOperator<ObjectStore> storeWrapper = UnaryOperator.identity();
 
     /** Gives later nodes the fingerprint of another store, as a disk image of that store has. */
     UnaryOperator<String> fingerprintUri = UnaryOperator.identity();
@@ -65,49 +76,107 @@ final class MultiStoreFixture {
                 .toList();
     }
 
+    /** Overwrites the objects that both stores have, and deletes none. */
     void copyStore(String sourceUri, String destinationUri) {
-        for (String key : listKeys(sourceUri)) {
-            getStore(destinationUri)
-                    .getObjects()
-                    .putIfAbsent(
-                            key,
-                            getStore(sourceUri)
-                                    .getObjects()
-                                    .get(key, ByteRange.all())
-                                    .join()
-                                    .orElseThrow()
-                                    .bytes())
-                    .join();
+        listKeys(sourceUri)
+                .forEach(key -> replaceObject(
+                        destinationUri, key, readObject(sourceUri, key).bytes()));
+    }
+
+    StoredObject readObject(String uri, String key) {
+        return getStore(uri).getObjects().get(key, ByteRange.all()).join().orElseThrow();
+    }
+
+    void replaceObject(String uri, String key, ByteBuffer bytes) {
+        getStore(uri).getObjects().delete(List.of(key)).join();
+        getStore(uri).getObjects().putIfAbsent(key, bytes).join();
+    }
+
+    /** Gives the store {@code uri} another fingerprint, as a rewrite of its objects does. */
+    void changeFingerprint(String uri) {
+        fingerprints.merge(getStore(uri), "+", String::concat);
+    }
+
+    /** Makes the store {@code uri} and {@code zones} look as if release 0.4.0 had written them or, without owners, 0.3.0. */
+    void removeIdentity(String uri, boolean recordsOwners, String... zones) {
+        for (String key : listKeys(uri)) {
+            StoredObject object = readObject(uri, key);
+            if (key.equals(ClusterIdentity.KEY)) {
+                ObjectFormat format = ObjectFormat.detectFormat(key, object);
+                ClusterFooter stored =
+                        format.decodeFooter(key, object).parse(ObjectType.CLUSTER, ClusterFooter.parser());
+                ClusterFooter footer = ClusterFooter.newBuilder()
+                        .setShardCount(stored.getShardCount())
+                        .build();
+                replaceObject(uri, key, format.encodeObject(key, ObjectType.CLUSTER, List.of(), footer.toByteString()));
+            } else if (StreamLayout.parseZonesKey(key).isPresent()) {
+                ObjectFormat format = ObjectFormat.detectFormat(key, object);
+                ZonesFooter stored =
+                        format.decodeFooter(key, object).parse(ObjectType.STREAM_ZONES, ZonesFooter.parser());
+                ZonesFooter.Builder footer = recordsOwners
+                        ? stored.toBuilder().clearClusterId().setOwnerUri(uri).setOwnerFingerprint(uri)
+                        : ZonesFooter.newBuilder().addAllZones(stored.getZonesList());
+                replaceObject(
+                        uri,
+                        key,
+                        format.encodeObject(
+                                key,
+                                ObjectType.STREAM_ZONES,
+                                List.of(),
+                                footer.build().toByteString()));
+            }
+        }
+        for (String zone : zones) {
+            getStore(zone).getObjects().delete(List.of("owner")).join();
         }
     }
 
-    /** Rewrites the zone lists in the store {@code uri} as release 0.3.0 wrote them. */
-    void clearStreamOwners(String uri) {
-        ObjectStore objects = getStore(uri).getObjects();
-        for (String key : listKeys(uri)) {
-            if (StreamLayout.parseZonesKey(key).isPresent()) {
-                StoredObject object = objects.get(key, ByteRange.all()).join().orElseThrow();
-                ObjectFormat format = ObjectFormat.detectFormat(key, object);
-                ZonesFooter footer =
-                        format
-                                .decodeFooter(key, object)
-                                .parse(ObjectType.STREAM_ZONES, ZonesFooter.parser())
-                                .toBuilder()
-                                .clearOwnerUri()
-                                .clearWriterNodeId()
-                                .build();
-                objects.compareAndSwap(
-                                key,
-                                object.token(),
-                                format.encodeObject(key, ObjectType.STREAM_ZONES, List.of(), footer.toByteString()))
-                        .join();
-            }
-        }
+    StoreAdoption.Report adoptStore(String uri) {
+        return environment.await(startAdoption(testbed.startProcess("operator"), uri));
+    }
+
+    CompletableFuture<StoreAdoption.Report> startAdoption(SimulatedProcess process, String uri) {
+        return StoreAdoption.adoptStore(
+                new MainStore(process, uri), reportedUri.apply(uri), allowsRollback, process.getEnvironment());
+    }
+
+    StoreAdoption.Report forkStore(String uri) {
+        return environment.await(startFork(testbed.startProcess("operator"), uri));
+    }
+
+    CompletableFuture<StoreAdoption.Report> startFork(SimulatedProcess process, String uri) {
+        return StoreAdoption.forkStore(new MainStore(process, uri), reportedUri.apply(uri), process.getEnvironment());
+    }
+
+    /** Drops {@code database} through {@code endpoint}, and returns its erasure. */
+    Erasure dropDatabase(String endpoint, String database) {
+        VarveClient client = newClientBuilder(endpoint).build();
+        environment.await(client.dropDatabaseAsync(database));
+        return environment.await(client.getDatabase(database).getErasureAsync());
+    }
+
+    /** Returns the keys under {@code uri} whose objects contain {@code content}. */
+    List<String> findKeysContaining(String uri, byte[] content) {
+        return listKeys(uri).stream()
+                .filter(key -> Bytes.indexOf(
+                                ByteString.copyFrom(readObject(uri, key).bytes())
+                                        .toByteArray(),
+                                content)
+                        >= 0)
+                .toList();
     }
 
     RunningNode startNode(String host, String uri, String... logStores) {
         SimulatedProcess process = testbed.startProcess(host);
-        Node node = environment.await(Node.open(
+        Node node = environment.await(openNode(process, uri, logStores));
+        testbed.network().addListener(process, node);
+        environment.await(node.joinCluster());
+        return new RunningNode(process, node);
+    }
+
+    /** Opens a node that does not join its cluster. */
+    CompletableFuture<Node> openNode(SimulatedProcess process, String uri, String... logStores) {
+        return Node.open(
                 new NodeRuntime(
                         process.getEnvironment(),
                         new MainStore(process, uri),
@@ -115,16 +184,12 @@ final class MultiStoreFixture {
                         process.getAddress()),
                 NodeOptions.builder()
                         .shardCount(4)
-                        .adoptsZonalLog(adoptsZonalLog)
                         .storeUri(reportedUri.apply(uri))
                         .engineOptions(EngineOptions.DEFAULT
                                 .withLogStores(List.of(logStores))
                                 .withCheckpointInterval(Duration.ofSeconds(1))
                                 .withSweepInterval(Duration.ofSeconds(1)))
-                        .build()));
-        testbed.network().addListener(process, node);
-        environment.await(node.joinCluster());
-        return new RunningNode(process, node);
+                        .build());
     }
 
     void stopNode(RunningNode running) {
@@ -183,7 +248,7 @@ final class MultiStoreFixture {
         private final String fingerprint;
 
         MainStore(SimulatedProcess process, String uri) {
-            super(getStore(uri).connect(process));
+            super(storeWrapper.apply(getStore(uri).connect(process)));
             this.process = process;
             fingerprint = fingerprints.computeIfAbsent(getStore(fingerprintUri.apply(uri)), ignored -> uri);
         }

@@ -1,99 +1,216 @@
 package io.varve.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.client.VarveClient;
 import io.varve.simulator.FaultKind;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
+import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Without a running node, only its URI and its fingerprint tell a store from a copy. */
-class StoreUriTest {
+/** R42: a node starts only at a location that its store has recorded, so one cluster id belongs to one store. */
+class StoreUriTest implements Scenario {
     private final MultiStoreFixture fixture = new MultiStoreFixture();
     private final RunningNode node = fixture.startNode("a", "production");
+    private final String clusterId = node.node().getStatus().getClusterId();
     private final VarveClient client = fixture.createDatabases("a:7400");
 
     @Test
-    @ExpectedToFail(
-            value = "A disk image with the same URI looks like a restart",
-            withExceptions = AssertionError.class)
-    void clientRefusesDiskImageWithEqualUriAtEndpoint() {
-        fixture.fingerprintUri = uri -> "production";
-        clientRefusesCopyWithEqualUriAtEndpoint();
+    void nodeRefusesCopyWithAnotherUri() {
+        copyStoppedStore("staging");
+
+        assertRefused("staging", "is not a location of cluster " + clusterId);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An old disk equals the store of a cluster that has not run since",
-            withExceptions = AssertionError.class)
-    void nodeThatStartsOnOldDiskReusesNoVersion() {
-        fixture.copyStore("production", "old-disk");
-        fixture.commitToAll(client);
-        fixture.stopNode(node);
+    void nodeRefusesDiskImageWithAnotherUri() {
+        copyStoppedStore("staging");
+        fixture.fingerprintUri = uri -> "production";
+
+        assertRefused("staging", "is not a location of cluster " + clusterId);
+    }
+
+    @Test
+    void nodeRefusesCopyWithEqualUri() {
+        copyStoppedStore("staging");
+        fixture.reportedUri = uri -> "production";
+
+        assertRefused("staging", "has the fingerprint 'staging'");
+    }
+
+    /** Such an image is outside the failure model, and equals a restart. */
+    @Test
+    void diskImageWithEqualUriAndHostContinuesTheCluster() {
+        copyStoppedStore("image");
         fixture.reportedUri = uri -> "production";
         fixture.fingerprintUri = uri -> "production";
 
-        fixture.startNode("a", "old-disk");
-        VarveClient newClient = fixture.newClientBuilder("a:7400").build();
-
-        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(newClient, "tenant0")))
-                .isNotNull();
+        assertThat(startNode("image")).isEqualTo(clusterId);
     }
 
     @Test
-    void clientRefusesDiskImageWithAnotherUri() {
-        fixture.stopNode(node);
-        fixture.copyStore("production", "staging");
-        fixture.fingerprintUri = uri -> "production";
-        fixture.startNode("a", "staging");
+    void clientRefusesForkAtItsEndpoint() {
+        copyStoppedStore("staging");
+        String forkId = HexFormat.of().toHexDigits(fixture.forkStore("staging").clusterId());
 
+        assertThat(startNode("staging")).isEqualTo(forkId).isNotEqualTo(clusterId);
         assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0")))
                 .isNotNull();
+        assertThat(fixture.readVersions("a:7400")).containsOnly(0L);
     }
 
     @Test
-    void clientRefusesCopyWithEqualUriAtEndpoint() {
-        fixture.stopNode(node);
+    void forkLeavesOriginalUsableAndCanBeRepeated() {
         fixture.copyStore("production", "staging");
-        fixture.reportedUri = uri -> "production";
-        fixture.startNode("a", "staging");
 
-        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0")))
-                .isNotNull();
+        assertThat(fixture.forkStore("staging")).isEqualTo(fixture.forkStore("staging"));
+
+        fixture.stopNode(node);
+        assertThat(startNode("production")).isEqualTo(clusterId);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An unreachable URI may be the original of a disk image",
-            withExceptions = AssertionError.class)
-    void clientSurvivesRestartAfterAddressChange() {
+    void forkRefusesOriginalUnderAnyUri() {
         fixture.stopNode(node);
-        fixture.copyStore("production", "moved");
+        fixture.addAlias("production", "proxy");
+
+        for (String uri : List.of("production", "proxy")) {
+            assertThatThrownBy(() -> fixture.forkStore(uri)).hasMessageContaining("is the original");
+        }
+        assertThat(startNode("production")).isEqualTo(clusterId);
+    }
+
+    @Test
+    void forkRefusesRewrittenStoreWhoseNodesRun() {
+        fixture.changeFingerprint("production");
+
+        assertThatThrownBy(() -> fixture.forkStore("production")).hasMessageContaining("are running");
+    }
+
+    @Test
+    void clientSurvivesAdoptionAfterAddressChange() {
+        copyStoppedStore("moved");
         fixture.fingerprintUri = uri -> "production";
         fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
-        fixture.startNode("a", "moved");
+        assertRefused("moved", "is not a location");
 
-        assertThat(fixture.awaitFailure(MultiStoreFixture.startCommit(client, "tenant0")))
-                .isNull();
+        assertThat(fixture.adoptStore("moved").unreachableUris()).containsExactly("production");
+
+        assertThat(startNode("moved")).isEqualTo(clusterId);
+        fixture.commitToAll(client);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A new client without a cluster id knows only addresses",
-            withExceptions = AssertionError.class)
-    void newClientReadsNothingFromFallbackOnOtherCluster() {
+    void nodeRefusesOldStoreAfterAdoption() {
+        copyStoppedStore("moved");
+
+        assertThat(fixture.adoptStore("moved").retiredUris()).containsExactly("production");
+
+        assertRefused("production", "has moved from this store to 'moved'");
+    }
+
+    @Test
+    void adoptionOfOldStoreUndoesAMove() {
+        copyStoppedStore("moved");
+        fixture.adoptStore("moved");
+
+        fixture.adoptStore("production");
+
+        assertRefused("moved", "has moved from this store to 'production'");
+        assertThat(startNode("production")).isEqualTo(clusterId);
+    }
+
+    @Test
+    void adoptionRefusesCopyOfRunningCluster() {
+        fixture.copyStore("production", "staging");
+
+        assertThatThrownBy(() -> fixture.adoptStore("staging"))
+                .hasMessageContaining("are running on the store 'production'");
+
+        fixture.stopNode(node);
+        assertRefused("staging", "is not a location");
+        assertThat(startNode("production")).isEqualTo(clusterId);
+    }
+
+    @Test
+    void adoptionRefusesCopyThatLacksLaterCommits() {
+        fixture.copyStore("production", "staging");
         fixture.commitToAll(client);
         fixture.stopNode(node);
-        RunningNode other = fixture.startNode("b", "staging");
-        fixture.createDatabases("b:7400");
 
-        VarveClient newClient = fixture.newClientBuilder("a:7400")
-                .readFallback(ReplacedClusterTest.newReader(other))
-                .build();
+        assertThatThrownBy(() -> fixture.adoptStore("staging")).hasMessageContaining("--roll-back");
 
-        assertThat(fixture.awaitFailure(newClient.getDatabase("tenant0").getSnapshotAsync()))
-                .isNotNull();
+        assertThat(startNode("production")).isEqualTo(clusterId);
+    }
+
+    @Test
+    void adoptionRefusesCopyFromBeforeARestartUnlessItRollsBack() {
+        copyStoppedStore("staging");
+        RunningNode restarted = fixture.startNode("a", "production");
+        fixture.commitToAll(client);
+        fixture.stopNode(restarted);
+        assertThatThrownBy(() -> fixture.adoptStore("staging")).hasMessageContaining("--roll-back");
+
+        fixture.allowsRollback = true;
+        fixture.adoptStore("staging");
+
+        assertThat(startNode("staging")).isEqualTo(clusterId);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(0L);
+    }
+
+    @Test
+    void adoptionRefusesCopyFromBeforeAMoveOfTheRunningCluster() {
+        copyStoppedStore("moved");
+        fixture.copyStore("production", "staging");
+        fixture.adoptStore("moved");
+        startNode("moved");
+
+        assertThatThrownBy(() -> fixture.adoptStore("staging"))
+                .hasMessageContaining("are running on the store 'moved'");
+    }
+
+    @Test
+    void adoptionLeavesForkAtOldUriUsable() {
+        copyStoppedStore("moved");
+        fixture.changeFingerprint("production");
+        String forkId =
+                HexFormat.of().toHexDigits(fixture.forkStore("production").clusterId());
+
+        assertThat(fixture.adoptStore("moved").retiredUris()).isEmpty();
+
+        assertThat(startNode("production")).isEqualTo(forkId);
+    }
+
+    @Test
+    void adoptionAdmitsNodesToRewrittenStoreWhileOthersRun() {
+        fixture.changeFingerprint("production");
+        assertThatThrownBy(() -> fixture.startNode("b", "production")).hasMessageContaining("change of encryption");
+
+        fixture.adoptStore("production");
+        fixture.startNode("b", "production");
+
+        fixture.runSeconds(10);
+        fixture.commitToAll(client);
+        assertThat(node.node().getStatus().getNodesCount()).isEqualTo(2);
+        assertThat(fixture.readVersions("b:7400")).containsOnly(1L);
+    }
+
+    @Test
+    void storeWithoutRecordedLocationGetsOneNewId() {
+        fixture.commitToAll(client);
+        fixture.stopNode(node);
+        fixture.removeIdentity("production", /* recordsOwners= */ false);
+
+        RunningNode upgraded = fixture.startNode("a", "production");
+        String newId = upgraded.node().getStatus().getClusterId();
+
+        assertThat(newId).isNotEqualTo(clusterId);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+        fixture.stopNode(upgraded);
+        assertThat(startNode("production")).isEqualTo(newId);
     }
 
     @Test
@@ -106,16 +223,18 @@ class StoreUriTest {
                 .isNull();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A new client without a cluster id knows only addresses",
-            withExceptions = AssertionError.class)
-    void newClientSkipsOtherClusterAtFirstEndpoint() {
-        fixture.startNode("b", "staging");
-        fixture.createDatabases("b:7400");
+    private void copyStoppedStore(String uri) {
+        fixture.stopNode(node);
+        fixture.copyStore("production", uri);
+    }
 
-        fixture.commitToAll(fixture.newClientBuilder("b:7400,a:7400").build());
+    /** Returns the cluster id that the node reports. */
+    private String startNode(String uri) {
+        return fixture.startNode("a", uri).node().getStatus().getClusterId();
+    }
 
-        assertThat(fixture.readVersions("a:7400")).containsOnly(1L);
+    private void assertRefused(String uri, String expectedCause) {
+        assertThatThrownBy(() -> fixture.startNode("refused", uri))
+                .hasMessageContainingAll(expectedCause, "varve store adopt", "varve store fork");
     }
 }

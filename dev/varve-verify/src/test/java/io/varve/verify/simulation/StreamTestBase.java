@@ -169,7 +169,13 @@ abstract class StreamTestBase implements Scenario {
                     process.getEnvironment(),
                     ZoneOpener.forStore(
                             new Zones(),
-                            new StoreLocation("", "", "", "", logStores, writerId -> true, writerHost -> false)));
+                            new StoreLocation(
+                                    StoreLocation.UNKNOWN.identity(),
+                                    "",
+                                    "",
+                                    logStores,
+                                    writerId -> true,
+                                    writerHost -> false)));
             ShardContext context = new ShardContext(
                     store,
                     new IndexCache(1 << 20, process.getEnvironment()),

@@ -23,12 +23,10 @@ import io.varve.protocol.v1.OutcomeClass;
 import io.varve.protocol.v1.Response;
 import io.varve.simulator.FaultKind;
 import io.varve.simulator.Operation;
-import io.varve.storage.ByteRange;
 import io.varve.storage.ListPage;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.memory.MemoryObjectStore;
 import io.varve.testkit.StoreConnection;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -543,24 +541,6 @@ final class ZonalLogTest extends StreamTestBase {
         assertThat(environment.await(Fsck.checkStore(objects, environment)).findings())
                 .extracting(FsckReport.Finding::key)
                 .isEqualTo(keys);
-    }
-
-    /** A discarded copy of the main store leaves such a segment, which can hold the same blocks. */
-    @Test
-    void erasureWaitsForSegmentOfStreamThatTheMainStoreLacks() {
-        ObjectStore zone = zones.getStores().get(0).getObjects();
-        String key = "log/7a6f000000000001/0";
-        zone.putIfAbsent(key, ByteBuffer.allocate(100)).join();
-        leader.connection.releaseRequests();
-
-        awaitVersion(leader.sendRequest(0, newRequest().setDropDatabase(DropDatabase.getDefaultInstance())));
-        runSeconds(150);
-
-        assertThat(isErasurePending(leader)).isTrue();
-        assertThat(zone.get(key, ByteRange.all()).join()).isPresent();
-        zone.delete(List.of(key)).join();
-        runSeconds(120);
-        assertThat(isErasurePending(leader)).isFalse();
     }
 
     @Test

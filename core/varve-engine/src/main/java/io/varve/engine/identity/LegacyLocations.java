@@ -1,0 +1,93 @@
+package io.varve.engine.identity;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.engine.format.StoreIdentity;
+import io.varve.engine.format.ZonesFooter;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.engine.store.StoreLocation;
+import io.varve.engine.stream.ZonalLog;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ByteRange;
+import io.varve.storage.FingerprintedStore;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/**
+ * The locations at which nodes of release 0.4.0 used a store. Earlier releases recorded none.
+ *
+ * @param urisByKey each URI under the key that release 0.4.0 derived from it and from the fingerprint
+ */
+record LegacyLocations(Map<String, String> urisByKey) {
+    private static final String KEY_PREFIX = "locations/";
+    private static final Pattern KEY = Pattern.compile(KEY_PREFIX + "[0-9a-f]{16}");
+
+    /** Returns the identity that a store of an earlier release starts from. Its {@code cluster} object must be unchanged. */
+    static CompletableFuture<StoreIdentity> readInitialIdentity(StoreClient store) {
+        return FingerprintedStore.readFingerprint(store.getStore(), ClusterIdentity.KEY)
+                .thenCombine(
+                        FingerprintedStore.readWriteTime(store.getStore(), ClusterIdentity.KEY),
+                        (fingerprint, writeTime) -> {
+                            StoreIdentity.Builder identity = StoreIdentity.newBuilder()
+                                    .setClusterId(store.getFormat().clusterId())
+                                    .setLegacyFingerprint(fingerprint);
+                            writeTime.ifPresent(time -> identity.setLegacyWriteTimeMs(time.toEpochMilli()));
+                            return identity.build();
+                        });
+    }
+
+    /** Reads the records of the nodes, whose writes could fail, and those of the zonal streams. */
+    static CompletableFuture<LegacyLocations> readLocations(StoreClient store) {
+        Map<String, String> urisByKey = new HashMap<>();
+        return store.listPages(
+                        KEY_PREFIX,
+                        page -> Futures.collectResults(page.entries().stream()
+                                        .filter(entry ->
+                                                KEY.matcher(entry.key()).matches())
+                                        .map(entry -> store.readObject(
+                                                entry.key(),
+                                                ByteRange.all(),
+                                                Priority.BACKGROUND,
+                                                object -> Map.entry(
+                                                        entry.key(),
+                                                        StandardCharsets.UTF_8
+                                                                .decode(object.bytes()
+                                                                        .duplicate())
+                                                                .toString())))
+                                        .toList())
+                                .thenAccept(entries -> entries.forEach(entry ->
+                                        entry.ifPresent(found -> urisByKey.put(found.getKey(), found.getValue())))))
+                .thenCompose(ignored -> ZonalLog.readStreams(store))
+                .thenApply(log -> {
+                    for (ZonesFooter zones : log.getFooters()) {
+                        if (!zones.getOwnerUri().isEmpty()) {
+                            urisByKey.put(
+                                    computeKey(zones.getOwnerUri(), zones.getOwnerFingerprint()), zones.getOwnerUri());
+                        }
+                    }
+                    return new LegacyLocations(urisByKey);
+                });
+    }
+
+    List<String> listUris() {
+        return urisByKey.values().stream().distinct().sorted().toList();
+    }
+
+    /** Returns whether a node used the store that had {@code fingerprint} at {@code uri} or, if that is empty, at any URI. */
+    boolean contains(String uri, String fingerprint) {
+        return (uri.isEmpty() ? listUris() : List.of(uri))
+                .stream().anyMatch(candidate -> urisByKey.containsKey(computeKey(candidate, fingerprint)));
+    }
+
+    private static String computeKey(String uri, String fingerprint) {
+        return KEY_PREFIX
+                + HexFormat.of()
+                        .toHexDigits(Hashing.xxh3_64()
+                                .hashCharsToLong(StoreLocation.removeSettings(uri) + " " + fingerprint));
+    }
+}

@@ -1,0 +1,89 @@
+package io.varve.engine.identity;
+
+import io.varve.engine.store.ObjectFormat;
+import io.varve.engine.store.Priority;
+import io.varve.engine.store.StoreClient;
+import io.varve.protocol.runtime.Futures;
+import io.varve.storage.ByteRange;
+import io.varve.storage.FingerprintedStore;
+import io.varve.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Finds out which store a URI leads to. A copy has all objects of the original, but neither its metadata nor a new object. */
+final class LocationProbe {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    enum Target {
+        THIS_STORE,
+        /** Another store with the same origin: the original of this one, or a copy. */
+        COPY,
+        /** An empty store, or that of an unrelated cluster. */
+        UNRELATED,
+        UNREACHABLE
+    }
+
+    record Result(String uri, Target target) {}
+
+    private LocationProbe() {}
+
+    /** Reads the fingerprint of {@code store}, after creating its object if needed. It is empty if the adapter has none. */
+    static CompletableFuture<String> readFingerprint(StoreClient store) {
+        String key = FingerprintedStore.FINGERPRINT_KEY;
+        if (!(store.getStore() instanceof FingerprintedStore adapter)) {
+            return CompletableFuture.completedFuture("");
+        }
+        return hasObject(store, key)
+                .thenCompose(exists -> exists
+                        ? CompletableFuture.completedFuture(null)
+                        : store.createObject(key, ByteBuffer.allocate(1), Priority.FOREGROUND))
+                .thenCompose(ignored -> adapter.readFingerprint(key));
+    }
+
+    /** Writes a temporary object to {@code store}, and looks for it at each of {@code uris}. */
+    static CompletableFuture<List<Result>> probeLocations(StoreClient store, List<String> uris) {
+        if (uris.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        String key = "probe/"
+                + HexFormat.of().toHexDigits(store.getEnvironment().getRandom().nextLong());
+        return store.createObject(key, ByteBuffer.allocate(1), Priority.FOREGROUND)
+                .thenCompose(ignored -> Futures.collectResults(
+                        uris.stream().map(uri -> probeLocation(store, uri, key)).toList()))
+                .thenCompose(results -> store.deleteObjects(List.of(key)).thenApply(ignored -> results));
+    }
+
+    static boolean containsThisStore(List<Result> results) {
+        return results.stream().anyMatch(result -> result.target == Target.THIS_STORE);
+    }
+
+    private static CompletableFuture<Result> probeLocation(StoreClient store, String uri, String key) {
+        CompletableFuture<Target> target = CompletableFuture.completedFuture(uri)
+                .thenApply(store::newZoneChild)
+                .thenCompose(other -> hasObject(other, key)
+                        .thenCompose(isFound -> isFound
+                                ? CompletableFuture.completedFuture(Target.THIS_STORE)
+                                : hasSameOrigin(other).thenApply(isCopy -> isCopy ? Target.COPY : Target.UNRELATED)))
+                .exceptionally(error -> Target.UNREACHABLE);
+        store.getEventLoop().schedule(TIMEOUT_NANOS, () -> target.complete(Target.UNREACHABLE));
+        return target.thenApply(found -> new Result(uri, found));
+    }
+
+    private static CompletableFuture<Boolean> hasSameOrigin(StoreClient other) {
+        return other.readObject(
+                        ClusterIdentity.KEY,
+                        ByteRange.all(),
+                        Priority.FOREGROUND,
+                        object -> ObjectFormat.detectFormat(ClusterIdentity.KEY, object))
+                .thenApply(Optional.of(other.getFormat())::equals);
+    }
+
+    private static CompletableFuture<Boolean> hasObject(StoreClient store, String key) {
+        return store.readObject(key, ByteRange.all(), Priority.FOREGROUND, StoredObject::token)
+                .thenApply(Optional::isPresent);
+    }
+}
