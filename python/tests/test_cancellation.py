@@ -172,11 +172,11 @@ def test_outcome_is_exact_after_cancellation_at_any_request(
         """Returns false if the append needs fewer requests."""
         loop, indexes = asyncio.get_running_loop(), itertools.count()
 
-        async def send_or_hang(router: Router, request: Request, *arguments: Any) -> Any:  # noqa: ANN401
+        async def send_or_hang(router: Router, request: Request, *arguments: Any, **options: bool) -> Any:  # noqa: ANN401
             if next(indexes) != request_index:
-                return await send_request(router, request, *arguments)
+                return await send_request(router, request, *arguments, **options)
             if is_request_sent:
-                await send_request(router, request, *arguments)
+                await send_request(router, request, *arguments, **options)
             loop.call_soon_threadsafe(task.cancel)
             await asyncio.sleep(600)
 

@@ -2,7 +2,8 @@
 
 from varve import aio
 from varve._call import CommitFuture
-from varve._job import Outcome, OutcomeState, generate_request_id
+from varve._job import Outcome, OutcomeState
+from varve._request_ids import generate_request_id
 from varve._version import __version__
 from varve.blocking import Client, CommitBuilder, Database, Snapshot, Table, connect
 from varve.errors import (

@@ -22,7 +22,7 @@ from varve._arrow import (
 from varve._columns import ColumnBindings, TableState
 from varve._fingerprint import compute_fingerprint
 from varve._frames import Frame, RefusedIndexError, omit_series_index
-from varve._job import Job, generate_request_id, is_unrecorded_conflict
+from varve._job import Job, is_unrecorded_conflict
 from varve._scan import check_typed_table
 from varve.errors import (
     IdentityReusedError,
@@ -169,7 +169,7 @@ class Append:
         handle = TransactionHandle(id=opened.id, owner=opened.owner)
         abort = Request(
             database=self._job.database,
-            request_id=generate_request_id(),
+            request_id=self._job.router.generate_request_id(),
             abort_transaction=AbortTransaction(transaction=handle),
         )
         result = None
@@ -351,5 +351,5 @@ class Append:
 
     async def _send_transaction_call(self, request: Request) -> Response:
         """Like a read, such a call commits nothing whatever its outcome."""
-        request.request_id = generate_request_id()
+        request.request_id = self._job.router.generate_request_id()
         return await self._send_read(request)

@@ -10,6 +10,7 @@ import xxhash
 from varve._binding import ClusterBinding
 from varve._budget import RetryBudget
 from varve._connection import Connection, Credentials, create_failure_response
+from varve._request_ids import generate_request_id
 from varve._witness import WitnessedPositions
 from varve.errors import TRANSIENT_CODES, create_rejection
 from varve.v1 import failure_pb2 as failures
@@ -56,6 +57,9 @@ class Router:
         self._discovery: asyncio.Task[None] | None = None
         self._budget = RetryBudget()
         self._background_tasks: set[asyncio.Task[Reply]] = set()
+
+    def generate_request_id(self) -> str:
+        return self.binding.add_cluster_id(generate_request_id())
 
     def compute_deadline(self) -> float:
         return time.monotonic() + self.timeout

@@ -9,7 +9,6 @@ from varve._append import MetadataCache
 from varve._binding import parse_connection_string
 from varve._connection import Credentials, FilePath
 from varve._drop import drop_by_name
-from varve._job import generate_request_id
 from varve._router import Router
 from varve._runner import AsyncioRunner, Runner
 from varve._session import Session
@@ -40,7 +39,7 @@ class Client:
 
         It is a bare UUID only if the endpoints had no cluster id and no node has answered yet.
         """
-        return self._runner.session.router.binding.add_cluster_id(generate_request_id())
+        return self._runner.session.router.generate_request_id()
 
     def get_database(self, name: str) -> Database:
         """Returns a handle, and sends no request."""

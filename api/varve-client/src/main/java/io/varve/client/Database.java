@@ -421,7 +421,7 @@ public final class Database {
                 ? dispatcher.startMutation(request.setDatabase(name), decoder)
                 : CompositeOperation.startCall(
                         this,
-                        () -> RequestIdentity.fromRequest(request.build()),
+                        () -> owner.getAttemptIdentity(request),
                         operation -> owner.getUnappliedState()
                                 .sendAttempt(operation, request, beginRun(request.getIdempotencyKey())),
                         decoder);

@@ -16,6 +16,7 @@ import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.util.List;
 import java.util.Objects;
@@ -268,6 +269,15 @@ public final class Job {
             }
         });
         return result;
+    }
+
+    /** Returns the identity of {@code attempt}. The job's id may have gained its cluster id since the attempt was built. */
+    RequestIdentity getAttemptIdentity(Request.Builder attempt) {
+        String jobId = Objects.toString(getIdentity().requestId(), "");
+        return RequestIdentity.fromRequest(
+                RequestId.isSameId(attempt.getRequestId(), jobId)
+                        ? attempt.clone().setRequestId(jobId).build()
+                        : attempt.build());
     }
 
     /** Returns the state for a new attempt. After a success, that would only be a replay of the first mutation. */

@@ -176,7 +176,7 @@ public final class ClusterRestore {
         IndexWriter writer = new IndexWriter(index, ShardLayout.getIndexDirectory(epoch), IndexOptions.DEFAULT);
         return index.read(view -> {
                     WriteBatch batch = new WriteBatch();
-                    RestoredDatabases.recordRestore(view, batch, RestoredDatabases.ALL_DATABASES, 0);
+                    RestoredDatabases.recordRestore(view, batch, RestoredDatabases.ALL_DATABASES, 0, 0);
                     return batch;
                 })
                 .thenCompose(batch -> {

@@ -98,11 +98,7 @@ public final class DatabaseImport {
                     .clearTagCount()
                     .build();
         }
-        RestoredDatabases.recordRestore(
-                decision.getView(),
-                decision.getBatch(),
-                name,
-                stored.getPendingImport().getUnlistedIssueTimeMs());
+        RestoredDatabases.recordRestore(decision.getView(), decision.getBatch(), name, 0, 0);
         return stored.toBuilder().clearPendingImport().clearTagCount().build();
     }
 
@@ -149,17 +145,27 @@ public final class DatabaseImport {
             KeyEntries.completeImport(decision, name, pending.getImportId());
             publishAfterDrop(decision, request, database, pending.getDroppedEntry());
         } else {
-            // A backup of an earlier release may omit any id that was issued before it began.
-            long unlistedTimeMillis = pending.getUnlistedIssueTimeMs() > 0
-                    ? pending.getUnlistedIssueTimeMs()
-                    : request.getRestorePage().getBackupTimeMs();
-            RestoredDatabases.recordRestore(decision.getView(), decision.getBatch(), name, unlistedTimeMillis);
+            recordHorizons(decision, request, pending);
             Databases.putDatabase(decision, name, database);
         }
         if (Retention.getHorizon(database.build()) > 0) {
             // The source may not have released its expired versions yet.
             ReleaseQueue.addDatabase(decision, name);
         }
+    }
+
+    /** R8: a backup of an earlier release may state no horizon. It omits only bare UUIDs that precede both its start and its list. */
+    private static void recordHorizons(Decision decision, Request request, PendingImport pending) {
+        long statedMillis = pending.getUnlistedIssueTimeMs();
+        long derivedMillis = Math.min(
+                request.getRestorePage().getBackupTimeMs(),
+                pending.hasOldestListedTimeMs() ? pending.getOldestListedTimeMs() : Long.MAX_VALUE);
+        RestoredDatabases.recordRestore(
+                decision.getView(),
+                decision.getBatch(),
+                request.getDatabase(),
+                statedMillis > 0 ? statedMillis : derivedMillis,
+                statedMillis);
     }
 
     /** Publishes a restore of the backup's latest version, above every version that the name has had (P2). */
@@ -212,7 +218,12 @@ public final class DatabaseImport {
                     Math.max(pending.getUnlistedIssueTimeMs(), content.getUnlistedIssueTimeMs()));
             // The ledger of this cluster has the true outcomes of its own backup.
             if (!pending.hasDroppedEntry()) {
-                content.getFutureRequestIdsList().forEach(id -> ledger.recordUnknownOutcome(RequestId.parse(id)));
+                for (String text : content.getFutureRequestIdsList()) {
+                    RequestId id = RequestId.parse(text);
+                    ledger.recordUnknownOutcome(id);
+                    // The list is ordered newest first.
+                    pending.setOldestListedTimeMs(id.getIssueTimeMillis());
+                }
             }
             if (pending.hasDroppedEntry()) {
                 prefetchKeyEntries(decision.getView(), request.getDatabase(), content);

@@ -26,7 +26,7 @@ public record ImportLedger(Decision decision, String database) implements Databa
         }
         RequestId id = RequestId.parse(requestId);
         return RequestLedger.isCovered(view, id)
-                && id.getIssueTimeMillis() >= RestoredDatabases.getHorizon(view, database)
+                && !RestoredDatabases.precedesRestore(view, database, id)
                 && RequestLedger.findEntry(view, database, id) == null;
     }
 }

@@ -72,8 +72,7 @@ public final class RequestLedger {
 
     /** Returns whether {@code id} may run if it has no record: neither another cluster nor a backup can hold its commit. */
     static boolean isRunnable(IndexView view, Request request, RequestId id) {
-        return !namesOtherCluster(request, id)
-                && id.getIssueTimeMillis() >= RestoredDatabases.getHorizon(view, request.getDatabase());
+        return !namesOtherCluster(request, id) && !RestoredDatabases.precedesRestore(view, request.getDatabase(), id);
     }
 
     /** Returns whether the source of a backup may have committed the runnable {@code id} after that backup. */
@@ -171,14 +170,13 @@ public final class RequestLedger {
 
     /** Returns whether this cluster may have refused {@code id} before it received a backup whose source committed it. */
     private static boolean isRefusalBeforeImport(IndexView view, String database, RequestId id, LedgerEntry entry) {
-        long horizon = entry.getResponse().hasFailure() ? RestoredDatabases.getOwnHorizon(view, database) : 0;
-        if (horizon == 0) {
+        if (!entry.getResponse().hasFailure() || !RestoredDatabases.isImported(view, database)) {
             return false;
         }
         // The name had no database until then.
         FailureCode code =
                 ResultRecords.toMessage(entry.getResponse()).getFailure().getCode();
-        return id.getIssueTimeMillis() < horizon
+        return RestoredDatabases.precedesImport(view, database, id)
                 || (id.clusterId().isEmpty()
                         && (code == FailureCode.DATABASE_NOT_FOUND || code == FailureCode.REQUEST_CANCELLED));
     }

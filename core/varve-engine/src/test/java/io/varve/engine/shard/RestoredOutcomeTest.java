@@ -7,9 +7,12 @@ import static io.varve.engine.shard.ShardFixture.issueIn;
 import static io.varve.engine.shard.ShardFixture.receiveIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.varve.engine.backup.Backup;
 import io.varve.engine.backup.DatabaseRestore;
+import io.varve.engine.format.BackupPage;
 import io.varve.engine.shard.ShardFixture.TestNode;
+import io.varve.engine.store.ObjectFormat;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.EpochPosition;
@@ -101,6 +104,43 @@ class RestoredOutcomeTest extends BackupTestBase {
         }
 
         assertThat(leader.execute(refused).getFailure().getCode()).isEqualTo(FailureCode.LEDGER_EXPIRED);
+    }
+
+    /** Such a backup states no horizon, and its own time may come from a wrong clock. Release 0.2.0 lists no ids either. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupOfAnEarlierReleaseRepeatsNoCommitAndStopsNoNewOne(boolean listsIds) {
+        Request.Builder commit = fixture.newCommit("first");
+        leader.execute(commit);
+        createBackup(DATABASE);
+        long backupTimeMillis =
+                fixture.environment.currentTimeMillis() + Duration.ofDays(1).toMillis();
+        restoreDatabase(new DatabaseRestore.Destination(RESTORED_ID, "copy", (database, page) -> {
+            BackupPage.Builder content =
+                    ObjectFormat.parseMessage("page", page.getEntries(), BackupPage.parser()).toBuilder()
+                            .clearUnlistedIssueTimeMs();
+            ByteString entries = (listsIds ? content : content.clearFutureRequestIds())
+                    .build()
+                    .toByteString();
+            return newPageSender(Integer.MAX_VALUE)
+                    .sendPage(
+                            database,
+                            page.toBuilder()
+                                    .setBackupTimeMs(backupTimeMillis)
+                                    .setEntries(entries)
+                                    .setEntriesChecksum(ObjectFormat.computeChecksum(entries))
+                                    .build());
+        }));
+
+        assertThat(leader.execute(commit.setDatabase("copy")).getFailure().getCode())
+                .isEqualTo(FailureCode.LEDGER_EXPIRED);
+        assertThat(leader.execute(receiveIn(
+                                RESTORED_ID,
+                                issueIn(RESTORED_ID, fixture.newCommit("new").setDatabase("copy"))))
+                        .hasReceipt())
+                .isTrue();
+        assertThat(leader.execute(fixture.newCommit("bare").setDatabase("copy")).hasReceipt())
+                .isEqualTo(listsIds);
     }
 
     @Test

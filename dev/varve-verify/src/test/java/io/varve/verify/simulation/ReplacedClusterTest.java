@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.client.Database;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdentity;
+import io.varve.client.TransactionOptions;
 import io.varve.client.VarveClient;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.v1.NodeIdentity;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.PartitionedObjectStore;
 import io.varve.storage.WriteResult;
+import io.varve.testkit.MessageFault;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -77,6 +79,30 @@ class ReplacedClusterTest implements Scenario {
         assertRefusesMutations(fixture.newClientBuilder("a:7400")
                 .readFallback(newReader(other))
                 .build());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commit", "job", "transaction"})
+    void uncertainFirstCallOfANewClientNamesItsCluster(String kind) {
+        RunningNode node = startCluster("a", "production");
+        fixture.testbed
+                .network()
+                .getFaults()
+                .addRule(
+                        MessageFault.DROP,
+                        message -> 0,
+                        message -> message.isResponse() && !message.request().hasGetClusterStatus());
+        Database database = fixture.newClientBuilder("a:7400").build().getDatabase("tenant0");
+
+        Throwable error = fixture.awaitFailure(
+                switch (kind) {
+                    case "commit" -> database.newCommit().commitAsync();
+                    case "job" ->
+                        database.newJob(null, null).getDatabase().newCommit().commitAsync();
+                    default -> database.beginTransactionAsync(TransactionOptions.DEFAULT);
+                });
+
+        assertThat(error).hasMessageContaining("@" + node.node().getStatus().getClusterId());
     }
 
     @Test
