@@ -33,8 +33,6 @@ def parse_response(text: str) -> Response:
             response.snapshot.version = int(flags[0])
         case "SCHEMA":
             response.block_page.table.metadata = f"varve.table.v1\n{flags[0]}".encode()
-        case "NO_OPERATION":
-            response.MergeFrom(create_failure_response(failures.INVALID_ARGUMENT, "Request has no operation"))
         case "EMPTY":
             pass
         case _:
@@ -52,8 +50,9 @@ class ScriptedNode:
     def __init__(self) -> None:
         self.scripts = {"get_log_position": "POSITION+17 POSITION+99"}
         self.requests: dict[str, list[Request]] = defaultdict(list)
+        self.version_headers = [("varve-protocol-version", "2")]
         handlers = {
-            "Execute": grpc.unary_unary_rpc_method_handler(lambda request, context: b""),
+            "Execute": grpc.unary_unary_rpc_method_handler(self.answer_probe),
             "Exchange": grpc.stream_stream_rpc_method_handler(
                 self.answer_batches, RequestBatch.FromString, ResponseBatch.SerializeToString
             ),
@@ -64,8 +63,12 @@ class ScriptedNode:
         self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
 
+    def answer_probe(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        context.send_initial_metadata(tuple(self.version_headers))
+        return b""
+
     def answer_batches(self, batches: Iterator[RequestBatch], context: grpc.ServicerContext) -> Iterator[ResponseBatch]:
-        context.send_initial_metadata((("varve-max-request-bytes", str(MAX_REQUEST_BYTES)),))
+        context.send_initial_metadata((*self.version_headers, ("varve-max-request-bytes", str(MAX_REQUEST_BYTES))))
         for batch in batches:
             for call_id, request in zip(batch.call_ids, batch.requests, strict=True):
                 operation = str(request.WhichOneof("operation"))

@@ -195,11 +195,13 @@ def test_loopback_token_bypasses_proxy(node: ScriptedNode, monkeypatch: pytest.M
         assert select.select([proxy], [], [], 0)[0] == []
 
 
-def test_older_node_is_named(node: ScriptedNode) -> None:
-    node.scripts["list_offsets"] = "NO_OPERATION"
-    expected = f"of release 0.2.0 or earlier lacks .* release {varve.__version__}"
-    with varve.connect(node.address) as client, pytest.raises(varve.InvalidRequestError, match=expected):
-        client.get_database("acme").get_offset("orders")
+def test_node_of_earlier_protocol_version_gets_no_request(node: ScriptedNode) -> None:
+    node.version_headers = []
+    expected = "has protocol version 1, and this client needs version 2"
+    with varve.connect(node.address) as client, pytest.raises(varve.RejectedError, match=expected) as error:
+        client.get_database("acme").new_commit().commit()
+
+    assert (error.value.code, node.requests) == ("UNSUPPORTED_PROTOCOL", {})
 
 
 def test_request_ids_are_version_7_and_differ_after_fork() -> None:

@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 import grpc
 
-from varve._version import __version__
 from varve.v1 import failure_pb2 as failures
 from varve.v1.cluster_pb2 import GetClusterStatus, ShardFilter
 from varve.v1.failure_pb2 import Failure, FailureCode, OutcomeClass
@@ -21,9 +20,9 @@ _TARGET_BATCH_BYTES = 128 << 10
 _MAX_BATCH_REQUEST_COUNT = 1000
 _CONNECT_TIMEOUT_SECONDS = 10
 _MIN_EXPIRY_INTERVAL_SECONDS = 0.02
-_ALWAYS_ACCEPTED_BYTES = 8 << 20
 _CHANNEL_OPTIONS = (("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1))
-_UNKNOWN_OPERATION_PREFIX = "Request has no operation"
+_PROTOCOL_VERSION = 2
+_PROTOCOL_VERSION_HEADER = "varve-protocol-version"
 _PROBE = Request(get_cluster_status=GetClusterStatus(filter=ShardFilter())).SerializeToString()
 
 FilePath = str | os.PathLike[str]
@@ -33,12 +32,8 @@ def create_failure_response(code: FailureCode, message: str) -> Response:
     return Response(failure=Failure(outcome_class=OutcomeClass.Name(code // 100), code=code, message=message))
 
 
-def _explain_release_mismatch(address: str, failure: Failure) -> None:
-    if failure.code == failures.INVALID_ARGUMENT and failure.message.startswith(_UNKNOWN_OPERATION_PREFIX):
-        suffix = failure.message.removeprefix(_UNKNOWN_OPERATION_PREFIX) or " of release 0.2.0 or earlier"
-        failure.message = (
-            f"Node {address}{suffix} lacks an operation of this client's release {__version__}; upgrade the nodes first"
-        )
+def _parse_protocol_version(headers: grpc.aio.Metadata) -> int:
+    return int(headers.get(_PROTOCOL_VERSION_HEADER) or 1)
 
 
 def _create_oversize_response(byte_count: int, max_bytes: int) -> Response:
@@ -157,9 +152,17 @@ class Connection:
         unsent_code, reason = failures.UNREACHABLE, "the connection was closed"
         try:
             async with credentials.open_channel(self.address) as channel:
-                headers = credentials.read_headers()
+                headers = (*credentials.read_headers(), (_PROTOCOL_VERSION_HEADER, str(_PROTOCOL_VERSION)))
                 send_probe = channel.unary_unary("/varve.v1.Varve/Execute")
-                await send_probe(_PROBE, metadata=headers, timeout=_CONNECT_TIMEOUT_SECONDS)
+                probe = send_probe(_PROBE, metadata=headers, timeout=_CONNECT_TIMEOUT_SECONDS)
+                await probe
+                if (version := _parse_protocol_version(await probe.initial_metadata())) < _PROTOCOL_VERSION:
+                    unsent_code = failures.UNSUPPORTED_PROTOCOL
+                    reason = (
+                        f"it has protocol version {version}, and this client needs version {_PROTOCOL_VERSION}; "
+                        "upgrade the nodes first"
+                    )
+                    return
                 open_stream = channel.stream_stream(
                     "/varve.v1.Varve/Exchange", RequestBatch.SerializeToString, ResponseBatch.FromString
                 )
@@ -168,6 +171,10 @@ class Connection:
             reason = error.details() or error.code().name
             if error.code() == grpc.StatusCode.UNAUTHENTICATED:
                 unsent_code = failures.UNAUTHENTICATED
+            elif error.code() == grpc.StatusCode.FAILED_PRECONDITION:
+                unsent_code = failures.UNSUPPORTED_PROTOCOL
+        except TimeoutError:
+            reason = "the node did not accept the stream"
         except (OSError, ValueError) as error:
             reason = str(error)
         finally:
@@ -177,36 +184,35 @@ class Connection:
                 self._fail_call(call_id, failures.CONNECTION_LOST, unsent_code, reason)
 
     async def _exchange_batches(self, stream: grpc.aio.StreamStreamCall) -> None:
+        headers = await asyncio.wait_for(stream.initial_metadata(), _CONNECT_TIMEOUT_SECONDS)
+        # The stream has failed, or a load balancer has given it to another node than the probe.
+        if _parse_protocol_version(headers) < _PROTOCOL_VERSION:
+            return
         self.is_ready = True
-        writer = self._loop.create_task(self._write_requests(stream))
+        max_request_bytes = int(headers.get("varve-max-request-bytes") or sys.maxsize)
+        writer = self._loop.create_task(self._write_requests(stream, max_request_bytes))
         try:
             while (batch := await stream.read()) is not grpc.aio.EOF:
                 self._received_batch_count += 1
                 for call_id, response in zip(batch.call_ids, batch.responses, strict=True):
-                    if response.HasField("failure"):
-                        _explain_release_mismatch(self.address, response.failure)
                     self._complete_call(call_id, response)
         finally:
             writer.cancel()
 
-    async def _write_requests(self, stream: grpc.aio.StreamStreamCall) -> None:
-        max_request_bytes = None
+    async def _write_requests(self, stream: grpc.aio.StreamStreamCall, max_request_bytes: int) -> None:
         while await self._has_unsent_request.wait():
             call_ids: list[int] = []
             requests: list[Request] = []
             byte_count = 0
             for call_id in list(itertools.islice(self._unsent_requests, _MAX_BATCH_REQUEST_COUNT)):
                 request, request_bytes = self._unsent_requests[call_id]
-                if request_bytes > _ALWAYS_ACCEPTED_BYTES and max_request_bytes is None:
-                    max_request_bytes = await _read_max_request_bytes(stream)
-                    break
                 byte_count += request_bytes
                 if call_ids and byte_count > _TARGET_BATCH_BYTES:
                     break
                 del self._unsent_requests[call_id]
                 if self._pending_calls[call_id].response.cancelled():
                     del self._pending_calls[call_id]
-                elif max_request_bytes is not None and request_bytes > max_request_bytes:
+                elif request_bytes > max_request_bytes:
                     self._complete_call(call_id, _create_oversize_response(request_bytes, max_request_bytes))
                 else:
                     call_ids.append(call_id)
@@ -215,11 +221,6 @@ class Connection:
                 self._has_unsent_request.clear()
             if call_ids and not await _write_batch(stream, RequestBatch(call_ids=call_ids, requests=requests)):
                 return
-
-
-async def _read_max_request_bytes(stream: grpc.aio.StreamStreamCall) -> int:
-    """Returns the limit that the node's heap sets. The node may end the stream while a larger request arrives."""
-    return int((await stream.initial_metadata()).get("varve-max-request-bytes") or sys.maxsize)
 
 
 async def _write_batch(stream: grpc.aio.StreamStreamCall, batch: RequestBatch) -> bool:

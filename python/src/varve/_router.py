@@ -173,11 +173,11 @@ class Router:
             status = await self._send_attempt(connection, probe, probe.ByteSize(), timeout_seconds)
             if status.HasField("failure"):
                 response = create_failure_response(failures.UNREACHABLE, status.failure.message)
-        if response.failure.code not in (failures.UNREACHABLE, failures.UNAUTHENTICATED):
+        if response.failure.code not in (failures.UNREACHABLE, failures.UNAUTHENTICATED, failures.UNSUPPORTED_PROTOCOL):
             self._failed_addresses.discard(address)
             return response
         self._failed_addresses.add(address)
-        # A node that refuses the token may be another cluster's, so its denial is final only if no endpoint is left.
+        # A node that refuses this client may be another cluster's, so its denial is final only if no endpoint is left.
         if self.binding.has_answer and not self._failed_addresses.issuperset(self._endpoints):
             return create_failure_response(failures.UNREACHABLE, response.failure.message)
         return response

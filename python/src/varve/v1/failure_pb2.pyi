@@ -61,6 +61,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     UNFINISHED_RESTORE: _ClassVar[FailureCode]
     BAD_HTTP_REQUEST: _ClassVar[FailureCode]
     WRONG_CLUSTER: _ClassVar[FailureCode]
+    UNSUPPORTED_PROTOCOL: _ClassVar[FailureCode]
     TOO_LARGE: _ClassVar[FailureCode]
     CLUSTER_ID_REQUIRED: _ClassVar[FailureCode]
     ALREADY_COMMITTED: _ClassVar[FailureCode]
@@ -115,6 +116,7 @@ ABORTED: FailureCode
 UNFINISHED_RESTORE: FailureCode
 BAD_HTTP_REQUEST: FailureCode
 WRONG_CLUSTER: FailureCode
+UNSUPPORTED_PROTOCOL: FailureCode
 TOO_LARGE: FailureCode
 CLUSTER_ID_REQUIRED: FailureCode
 ALREADY_COMMITTED: FailureCode

@@ -47,7 +47,8 @@ public final class RequestValidator {
     public static void validateArguments(Request request) {
         checkArgument(
                 request.getOperationCase() != Request.OperationCase.OPERATION_NOT_SET,
-                Releases.UNKNOWN_OPERATION_MESSAGE);
+                "The request has no operation of protocol version %s",
+                ProtocolVersion.CURRENT);
         Requests.Kind kind = Requests.getKind(request);
         if (kind == Requests.Kind.NODE) {
             return;

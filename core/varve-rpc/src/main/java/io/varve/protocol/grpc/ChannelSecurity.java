@@ -67,7 +67,7 @@ final class ChannelSecurity {
     }
 
     Metadata newHeaders() {
-        Metadata headers = new Metadata();
+        Metadata headers = GrpcSettings.newHeaders();
         if (token != null) {
             headers.put(GrpcSettings.AUTHORIZATION, "Bearer " + token.getSecret());
         }

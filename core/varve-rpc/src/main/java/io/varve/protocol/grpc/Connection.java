@@ -12,7 +12,7 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.varve.protocol.Failures;
 import io.varve.protocol.LoadShedder;
-import io.varve.protocol.Releases;
+import io.varve.protocol.ProtocolVersion;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.v1.FailureCode;
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * One Exchange stream to one address, reopened on demand. Senders append to a queue, and the socket's own event loop
  * writes whatever has accumulated as one batch. All other state is confined to that event loop.
  *
- * <p>A request stays in the queue until the stream is ready, so a failure can tell unsent requests from sent ones.
+ * <p>A request stays in the queue until the node has accepted the stream and stated its protocol version. So a failure can tell
+ * unsent requests from sent ones, and a node of an earlier version executes none.
  */
 final class Connection {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -154,7 +155,7 @@ final class Connection {
         if (stream == null && !isReconnectDelayed) {
             openStream();
         }
-        while (stream != null && stream.call.isReady() && !unsentCalls.isEmpty()) {
+        while (stream != null && stream.wasAccepted && stream.call.isReady() && !unsentCalls.isEmpty()) {
             stream.call.sendMessage(takeBatch(stream));
         }
     }
@@ -216,22 +217,15 @@ final class Connection {
         List<PendingCall> lostCalls = List.copyOf(sentCalls.values());
         sentCalls.clear();
         failUnsentCalls(reason);
-        for (PendingCall call : lostCalls) {
-            // A call that was sent before the node's headers arrived may be what ended the stream.
-            if (closedStream == null || !closedStream.refuseIfTooLarge(call)) {
-                call.fail(FailureCode.CONNECTION_LOST, "Lost the connection to " + address + ": " + reason);
-            }
-        }
+        lostCalls.forEach(
+                call -> call.fail(FailureCode.CONNECTION_LOST, "Lost the connection to " + address + ": " + reason));
     }
 
-    /** A node sends headers before it reads a request, so a stream that it refused without them had no effect. */
-    private void denyCalls(String reason) {
-        // The client of a forwarded request has a valid token, and should try another node.
-        FailureCode code =
-                method.equals(PeerGrpc.getExchangeMethod()) ? FailureCode.UNREACHABLE : FailureCode.UNAUTHENTICATED;
-        List<PendingCall> calls = new ArrayList<>(sentCalls.values());
-        calls.addAll(unsentCalls);
-        calls.forEach(call -> call.fail(code, address + " " + GrpcTransport.DENIAL_PREFIX + reason));
+    /** Fails the waiting calls for a cause that a retry at this address would not remove. */
+    private void refuseCalls(FailureCode clientCode, String reason) {
+        // The client of a forwarded request is not at fault, and should try another node.
+        FailureCode code = method.equals(PeerGrpc.getExchangeMethod()) ? FailureCode.UNREACHABLE : clientCode;
+        List.copyOf(unsentCalls).forEach(call -> call.fail(code, address + " " + reason));
     }
 
     /** Thread-safe. */
@@ -249,7 +243,8 @@ final class Connection {
     private void scheduleSweep() {
         long nowNanos = System.nanoTime();
         long delayNanos = Math.max(
-                SWEEP_INTERVAL_NANOS, stream != null && stream.wasReady ? earliestDeadlineNanos.get() - nowNanos : 0);
+                SWEEP_INTERVAL_NANOS,
+                stream != null && stream.wasAccepted ? earliestDeadlineNanos.get() - nowNanos : 0);
         if (sweepTimer != null) {
             if (sweepNanos - nowNanos <= delayNanos) {
                 return;
@@ -268,7 +263,7 @@ final class Connection {
         if (nowNanos - earliestDeadlineNanos.get() >= 0) {
             expireCalls(nowNanos);
         }
-        if (stream != null && !stream.wasReady && ++stream.connectSweepCount > MAX_CONNECT_SWEEPS) {
+        if (stream != null && !stream.wasAccepted && ++stream.connectSweepCount > MAX_CONNECT_SWEEPS) {
             closeStream("the handshake timed out");
         }
         flushCalls();
@@ -346,9 +341,26 @@ final class Connection {
 
         @Override
         public void onHeaders(Metadata headers) {
-            wasAccepted = true;
+            runOnEventLoop(() -> {
+                if (stream == this) {
+                    acceptHeaders(headers);
+                }
+            });
+        }
+
+        private void acceptHeaders(Metadata headers) {
+            int version = GrpcSettings.parseProtocolVersion(headers);
+            if (version < ProtocolVersion.CURRENT) {
+                String reason = "has protocol version " + version + ", and this client needs version "
+                        + ProtocolVersion.CURRENT + "; upgrade the nodes first";
+                refuseCalls(FailureCode.UNSUPPORTED_PROTOCOL, reason);
+                closeStream("it " + reason);
+                return;
+            }
             String limit = headers.get(GrpcSettings.MAX_REQUEST_BYTES);
             maxRequestBytes = limit == null ? Long.MAX_VALUE : Long.parseLong(limit);
+            wasAccepted = true;
+            flushCalls();
         }
 
         /** Completes {@code pendingCall} and returns true if this stream's node never executes it. */
@@ -378,8 +390,7 @@ final class Connection {
             for (int index = 0; index < batch.getResponsesCount(); index++) {
                 PendingCall answeredCall = sentCalls.remove(batch.getCallIds(index));
                 if (answeredCall != null) {
-                    answeredCall.complete(
-                            Releases.explainMismatch(address, answeredCall.request, batch.getResponses(index)));
+                    answeredCall.complete(batch.getResponses(index));
                 }
             }
         }
@@ -403,13 +414,16 @@ final class Connection {
         @Override
         public void onClose(Status status, Metadata trailers) {
             String reason = describeStatus(status);
-            boolean isDenied = !wasAccepted
-                    && (status.getCode() == Status.Code.UNAUTHENTICATED
-                            || status.getCode() == Status.Code.PERMISSION_DENIED);
             runOnEventLoop(() -> {
                 if (stream == this) {
-                    if (isDenied) {
-                        denyCalls(reason);
+                    if (!wasAccepted) {
+                        switch (status.getCode()) {
+                            case UNAUTHENTICATED, PERMISSION_DENIED ->
+                                refuseCalls(FailureCode.UNAUTHENTICATED, GrpcTransport.DENIAL_PREFIX + reason);
+                            case FAILED_PRECONDITION ->
+                                refuseCalls(FailureCode.UNSUPPORTED_PROTOCOL, GrpcTransport.DENIAL_PREFIX + reason);
+                            default -> {}
+                        }
                     }
                     closeStream(reason);
                 }

@@ -1,5 +1,6 @@
 package io.varve.protocol.grpc;
 
+import com.google.common.primitives.Ints;
 import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -11,6 +12,8 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.varve.protocol.Limits;
+import io.varve.protocol.ProtocolVersion;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** The settings that both ends of an Exchange stream share. */
@@ -34,7 +37,24 @@ public final class GrpcSettings {
     public static final Metadata.Key<String> MAX_REQUEST_BYTES =
             Metadata.Key.of("varve-max-request-bytes", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** A header of each call and of its response. See {@link ProtocolVersion}. */
+    public static final Metadata.Key<String> PROTOCOL_VERSION =
+            Metadata.Key.of("varve-protocol-version", Metadata.ASCII_STRING_MARSHALLER);
+
     private GrpcSettings() {}
+
+    /** Returns headers that state this process's protocol version. */
+    public static Metadata newHeaders() {
+        Metadata headers = new Metadata();
+        headers.put(PROTOCOL_VERSION, Integer.toString(ProtocolVersion.CURRENT));
+        return headers;
+    }
+
+    /** Returns the protocol version that {@code headers} state, or zero if that is no number. */
+    public static int parseProtocolVersion(Metadata headers) {
+        String text = headers.get(PROTOCOL_VERSION);
+        return text == null ? ProtocolVersion.FIRST : Objects.requireNonNullElse(Ints.tryParse(text), 0);
+    }
 
     /** Initializes gRPC and Netty, so that the first connection opens sooner. The channel stays idle and opens no socket. */
     public static void loadLibraries() {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
@@ -46,6 +48,7 @@ class SendQueueTest {
         Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .flowControlWindow(GrpcSettings.TARGET_BATCH_BYTES)
                 .addService(new SlowService())
+                .intercept(new HeaderSender(GrpcSettings.newHeaders()))
                 .build()
                 .start();
         try (GrpcTransport transport = GrpcTransport.forClient()) {
@@ -67,6 +70,27 @@ class SendQueueTest {
         } finally {
             server.shutdownNow();
         }
+    }
+
+    @Test
+    void sendsNothingToNodeOfEarlierProtocolVersion() throws IOException, InterruptedException {
+        Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .addService(new SlowService())
+                .intercept(new HeaderSender(new Metadata()))
+                .build()
+                .start();
+        try (GrpcTransport transport = GrpcTransport.forClient()) {
+            Failure failure = transport
+                    .send("127.0.0.1:" + server.getPort(), COMMIT, TimeUnit.SECONDS.toNanos(30))
+                    .join()
+                    .getFailure();
+
+            assertThat(failure.getCode()).isEqualTo(FailureCode.UNSUPPORTED_PROTOCOL);
+            assertThat(failure.getMessage()).contains("has protocol version 1, and this client needs version 2");
+        } finally {
+            server.shutdown().awaitTermination();
+        }
+        assertThat(receivedCount).hasValue(0);
     }
 
     private final class SlowService extends VarveGrpc.VarveImplBase {

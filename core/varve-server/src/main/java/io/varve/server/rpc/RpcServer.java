@@ -86,6 +86,7 @@ public final class RpcServer implements AutoCloseable {
                 Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
         server = NettyServerBuilder.forAddress(address, credentials)
                 .intercept(guard)
+                .intercept(new ProtocolCheck())
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
                 .channelFactory(connections::newServerChannel)

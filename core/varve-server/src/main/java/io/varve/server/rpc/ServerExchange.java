@@ -106,7 +106,7 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
 
     void start() {
         window.addStream(resumer);
-        Metadata headers = new Metadata();
+        Metadata headers = GrpcSettings.newHeaders();
         headers.put(GrpcSettings.MAX_REQUEST_BYTES, Long.toString(context.getMaxRequestBytes()));
         call.sendHeaders(headers);
         call.request(1);

@@ -6,6 +6,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.varve.engine.flow.RequestMemory;
 import io.varve.protocol.Requests;
+import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import java.io.IOException;
@@ -108,7 +109,7 @@ final class UnaryCall extends ServerCall.Listener<ReceivedMessage> {
                 stallTimer = context.unreadResponses()
                         .startStallTimer(context.connection().eventLoop(), context::closeConnection);
             }
-            call.sendHeaders(new Metadata());
+            call.sendHeaders(GrpcSettings.newHeaders());
             call.sendMessage(response);
             closeCall(Status.OK);
         }

@@ -11,6 +11,7 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.varve.engine.flow.FlowControl;
 import io.varve.engine.flow.MemoryPool.Stage;
@@ -20,6 +21,7 @@ import io.varve.protocol.Limits;
 import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
+import io.varve.protocol.grpc.GrpcSettings;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
@@ -29,6 +31,7 @@ import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.InternalContext;
 import io.varve.protocol.v1.NewBlock;
+import io.varve.protocol.v1.PeerGrpc;
 import io.varve.protocol.v1.PeerRequest;
 import io.varve.protocol.v1.ReadBlock;
 import io.varve.protocol.v1.Request;
@@ -57,6 +60,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link GrpcTransport} against {@link RpcServer}, over loopback sockets. */
@@ -390,10 +394,47 @@ class RpcTest {
         assertThat(status.join().getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "false, , OK",
+        "false, 2, OK",
+        "false, 3, FAILED_PRECONDITION",
+        "false, x, FAILED_PRECONDITION",
+        "true, , FAILED_PRECONDITION",
+        "true, 2, OK",
+        "true, 3, FAILED_PRECONDITION"
+    })
+    void servesClientsUpToItsProtocolVersionAndOnlyPeersOfIt(boolean isPeer, String version, Status.Code expected) {
+        Metadata headers = new Metadata();
+        if (version != null) {
+            headers.put(GrpcSettings.PROTOCOL_VERSION, version);
+        }
+        CompletableFuture<Status> status = new CompletableFuture<>();
+
+        startCall(isPeer ? PeerGrpc.getExchangeMethod() : VarveGrpc.getExchangeMethod(), headers, status)
+                .halfClose();
+
+        assertThat(status.join().getCode()).isEqualTo(expected);
+        if (expected != Status.Code.OK) {
+            assertThat(status.join().getDescription())
+                    .matches("The node has protocol version 2, .* has version [013];.*");
+        }
+    }
+
     private ClientCall<RequestBatch, ResponseBatch> sendBatchWithoutReading(
             RequestBatch batch, CompletableFuture<Status> closeStatus) {
         ClientCall<RequestBatch, ResponseBatch> call =
-                channel.newCall(VarveGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+                startCall(VarveGrpc.getExchangeMethod(), new Metadata(), closeStatus);
+        call.sendMessage(batch);
+        call.halfClose();
+        return call;
+    }
+
+    private ClientCall<RequestBatch, ResponseBatch> startCall(
+            MethodDescriptor<RequestBatch, ResponseBatch> method,
+            Metadata headers,
+            CompletableFuture<Status> closeStatus) {
+        ClientCall<RequestBatch, ResponseBatch> call = channel.newCall(method, CallOptions.DEFAULT);
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
@@ -401,9 +442,7 @@ class RpcTest {
                         closeStatus.complete(status);
                     }
                 },
-                new Metadata());
-        call.sendMessage(batch);
-        call.halfClose();
+                headers);
         return call;
     }
 

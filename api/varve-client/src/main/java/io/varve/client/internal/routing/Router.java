@@ -272,14 +272,19 @@ public final class Router {
         return !(transport instanceof InProcessTransport);
     }
 
-    /** A node that refuses the token may be another cluster's, so its denial is final only if no other node is left. */
+    /** A node that refuses the token or the protocol version may be another cluster's, so its denial is final only if no other node is left. */
     private Response retryDenial(Response response) {
-        return Failures.hasCode(response, FailureCode.UNAUTHENTICATED)
+        return isDenial(response)
                         && binding.hasAnswer()
                         && !shardMap.getNodes().stream().allMatch(NodeState::isSuspected)
                 ? Failures.newResponse(
                         FailureCode.UNREACHABLE, response.getFailure().getMessage())
                 : response;
+    }
+
+    private static boolean isDenial(Response response) {
+        return Failures.hasCode(response, FailureCode.UNAUTHENTICATED)
+                || Failures.hasCode(response, FailureCode.UNSUPPORTED_PROTOCOL);
     }
 
     public void cancelIfUnsent(CompletableFuture<Response> call) {
@@ -292,7 +297,7 @@ public final class Router {
             shardMap.applyLeaderHint(selection.shard(), response.getLeaderAddress(), nowNanos);
         } else if (Failures.hasCode(response, FailureCode.UNREACHABLE)
                 || Failures.hasCode(response, FailureCode.CONNECTION_LOST)
-                || (Failures.hasCode(response, FailureCode.UNAUTHENTICATED) && binding.hasAnswer())) {
+                || (isDenial(response) && binding.hasAnswer())) {
             selection.node().recordConnectionFailure();
             connectionFailure = response.getFailure().getMessage();
             return;
