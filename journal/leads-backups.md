@@ -16,8 +16,6 @@
 
 An independent test of the operator's tools left these leads, from the code unless stated otherwise.
 
-- A cluster restore records its time for each shard, before its last writes. In one run whose source was still running, two ids from its last second ran instead of being uncertain.
 - A move in two passes whose second deletes nothing brings back objects that the source has erased.
-- A restore into a directory from a clock that is far ahead might make every request id uncertain until that time.
 - A rehearsal node with the original's `--log-store` might delete zonal segments once a move has deleted the original's `cluster`.
 - `varve down --dir` on a copy uses the copied process ids.
