@@ -61,15 +61,20 @@ final class ColumnBindings {
 
     /** Binds each name to the column that was created with it, as in a new table. */
     synchronized void bindOriginalNames(List<Column> columns) {
-        columns.forEach(column -> bindings.put(column.name(), new Binding(column.name(), null)));
+        for (Column column : columns) {
+            bindings.put(column.name(), new Binding(column.name(), null));
+        }
     }
 
     /** Returns whether no name of {@code columns} is bound to a column that was created with another name. */
     synchronized boolean mayHaveOriginalNames(List<Column> columns) {
-        return columns.stream().map(Column::name).allMatch(name -> {
-            Binding binding = bindings.get(name);
-            return binding == null || binding.columnId.equals(name);
-        });
+        for (Column column : columns) {
+            Binding binding = bindings.get(column.name());
+            if (binding != null && !binding.columnId.equals(column.name())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     synchronized boolean areBound(List<Column> columns) {
