@@ -15,7 +15,7 @@ export MAVEN_ARGS := --batch-mode --no-transfer-progress -Daether.syncContext.na
 DEFAULT_SECONDS := 300
 SECONDS_verify := 720
 SECONDS_cpu-bound-tests := 720
-SECONDS_release := 480
+SECONDS_release := 600
 SECONDS_slow-tests-varve-sql := 480
 SECONDS_slow-tests-varve-verify := 420
 SECONDS_python-tests := 420
@@ -50,13 +50,23 @@ SLOW_STAGES := $(addprefix slow-tests-,$(MODULE_NAMES))
 RELEASE_STAGES := $(addprefix previous-release-,0.4.0 0.3.0 0.2.0 0.1.0)
 MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml))
 
-ALL_STAGES := build tools verify cpu-bound-tests $(RELEASE_STAGES) python-tools newest-python-tools release \
-    python-tests newest-python-tests $(MODEL_STAGES) rule-mutations $(SLOW_STAGES) python-checks test-classes
-QUICK_STAGES := build tools static-checks python-tools python-tests rule-mutations $(DEFAULT_STAGES) python-checks
+QUICK_SETUP_STAGES := build tools python-tools
+ALL_SETUP_STAGES := $(QUICK_SETUP_STAGES) newest-python-tools $(RELEASE_STAGES)
+QUICK_STAGES := python-tests rule-mutations $(DEFAULT_STAGES) python-checks
+ALL_STAGES := release cpu-bound-tests python-tests newest-python-tests $(MODEL_STAGES) rule-mutations $(SLOW_STAGES) python-checks
 
-.PHONY: all quick $(sort $(ALL_STAGES) $(QUICK_STAGES))
-all: $(ALL_STAGES)
-quick: $(QUICK_STAGES)
+.PHONY: all quick setup verify static-checks test-classes $(sort $(ALL_SETUP_STAGES) $(ALL_STAGES) $(QUICK_STAGES))
+all: setup verify $(ALL_STAGES) test-classes
+quick: setup static-checks $(QUICK_STAGES)
+
+# make returns to a stage whose prerequisites were running only after it has started all later ones. So all become ready at once.
+ifeq ($(MAKECMDGOALS),quick)
+setup: $(QUICK_SETUP_STAGES)
+$(QUICK_STAGES): | setup
+else ifeq ($(filter-out all,$(MAKECMDGOALS)),)
+setup: $(ALL_SETUP_STAGES)
+$(ALL_STAGES): | setup
+endif
 
 tools:
 	$(RUN) 'test -x $(TOOLS)/bin/garage || $(CREATE_ENVIRONMENT) $(TOOLS) ruff=0.16 mypy=2.3 jq minio-server garage=2.2; \
