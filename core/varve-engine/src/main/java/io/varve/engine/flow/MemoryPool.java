@@ -2,6 +2,7 @@ package io.varve.engine.flow;
 
 import io.varve.protocol.Failures;
 import io.varve.protocol.Requests;
+import io.varve.protocol.runtime.HeapLimits;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Response;
 import java.util.List;
@@ -122,7 +123,9 @@ public final class MemoryPool {
 
     /** Returns the most that one request can rely on. It gets more only if its stage is empty, which that of a busy node never is. */
     public long getMaxRequestBytes() {
-        return capacityBytes / 2;
+        // A pool can be configured to be smaller than any heap makes it. Its requests then take turns in an empty
+        // stage.
+        return Math.max(capacityBytes / 2, HeapLimits.MIN_HEAP_BYTES / 4);
     }
 
     /** Returns the response to a request that needs {@code byteCount} in all, and did not get them. */
