@@ -33,6 +33,7 @@ public final class Checker {
             stalePositionCalls.addAll(UncertaintyCheck.checkUncertainOutcomes(database));
             TransactionCheck.checkTransactions(database);
             TagCheck.checkTags(database);
+            RemovalCheck.checkRemovals(database);
             ReadCheck.checkReads(database);
             FinalReadCheck.checkFinalRead(database);
         }

@@ -46,13 +46,6 @@ final class RefusalCheck {
         }
     }
 
-    private boolean mayBeCreated(long minVersion, long maxVersion) {
-        return LongStream.rangeClosed(minVersion, maxVersion).anyMatch(version -> {
-            SentWrite writer = database.log().findWriter(version);
-            return writer == null || writer.write instanceof ClientCall.Create;
-        });
-    }
-
     private boolean isJustified(SentWrite sent, Thrown refusal, long endNanos) {
         Timeline timeline = database.timeline();
         DatabaseModel model = database.model();
@@ -71,11 +64,10 @@ final class RefusalCheck {
                 currentVersion != null
                         && minVersion <= currentVersion
                         && currentVersion <= maxVersion
+                        // RemovalCheck judges the conflict of a drop.
                         && (sent.write instanceof ClientCall.Drop
-                                ? timeline.mayBeAbsent(sent.getFirstInvokeNanos(), endNanos)
-                                        && mayBeCreated(minVersion, currentVersion)
-                                : sent.write instanceof CommitEdits commit
-                                        && model.mayConflict(commit, currentVersion));
+                                || (sent.write instanceof CommitEdits commit
+                                        && model.mayConflict(commit, currentVersion)));
             case TABLE_NOT_FOUND, BLOCK_NOT_FOUND ->
                 sent.write instanceof CommitEdits commit
                         && LongStream.rangeClosed(minVersion, maxVersion)

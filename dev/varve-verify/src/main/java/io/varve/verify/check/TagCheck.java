@@ -3,6 +3,7 @@ package io.varve.verify.check;
 import static io.varve.verify.check.Violation.Kind.DOUBLE_APPLY;
 import static io.varve.verify.check.Violation.Kind.LOST_COMMIT;
 import static io.varve.verify.check.Violation.Kind.REJECTED_BUT_APPLIED;
+import static io.varve.verify.check.Violation.Kind.STALE_PRECONDITION;
 import static io.varve.verify.check.Violation.Kind.STALE_READ;
 import static io.varve.verify.check.Violation.Kind.UNJUSTIFIED_REFUSAL;
 
@@ -50,6 +51,15 @@ final class TagCheck {
                     && !database.retention().mayBeAbsent(tag.version(), call.invokeNanos(), call.completeNanos())) {
                 context.reportViolation(UNJUSTIFIED_REFUSAL, "The version to tag exists", call);
             }
+        } else if (tag.step() == ClientCall.TagStep.DELETE_PREDECESSOR
+                && (isSuccess(call) || call.hasError(FailureCode.VERSION_CONFLICT))) {
+            if (isSuccess(call)) {
+                context.reportViolation(STALE_PRECONDITION, "The id of a deleted tag removed its namesake", call);
+            } else if (create.hasError(ErrorClass.REJECTED)) {
+                context.reportViolation(REJECTED_BUT_APPLIED, "A rejected tag exists", create, call);
+            }
+        } else if (call.hasError(FailureCode.VERSION_CONFLICT)) {
+            context.reportViolation(UNJUSTIFIED_REFUSAL, "No other tag had the name during the call", call);
         } else if (FailureCodes.isRefusal(call.result())) {
             if (isSuccess(create)
                     && (delete == null || delete.hasError(ErrorClass.REJECTED))
@@ -65,7 +75,8 @@ final class TagCheck {
                 context.reportViolation(STALE_READ, "A tag was deleted or names another version", call);
             }
         }
-        if (tag.step() == ClientCall.TagStep.DELETE) {
+        // A refused repetition says nothing about an uncertain deletion.
+        if (tag.step() == ClientCall.TagStep.DELETE && (delete == null || !call.hasError(ErrorClass.REJECTED))) {
             deletes.put(tag.tag(), call);
         }
     }

@@ -119,9 +119,9 @@ final class Timeline {
         for (long version = 0; version <= observed.getMaximum(); version++) {
             SentWrite writer = log.findWriter(version);
             if (writer != null && writer.write instanceof ClientCall.Create) {
-                // An abandoned drop cannot remove a later database (R19).
+                long firstVersion = version;
                 candidates = candidates.stream()
-                        .filter(drop -> !drop.hasEndedBefore(writer.calls.get(0), context))
+                        .filter(drop -> mayHaveSeen(drop, firstVersion, writer))
                         .toList();
             }
             SentWrite next = log.findWriter(version + 1);
@@ -140,6 +140,14 @@ final class Timeline {
                 earliestDropNanos.put(version, undecidedDrops.get(0).getFirstInvokeNanos());
             }
         }
+    }
+
+    /** A drop removes only a database that its caller or its own read saw (R19). {@code creation} made {@code firstVersion}. */
+    private boolean mayHaveSeen(SentWrite drop, long firstVersion, SentWrite creation) {
+        Long observedVersion = ((ClientCall.Drop) drop.write).observedVersion();
+        return observedVersion == null
+                ? !drop.hasEndedBefore(creation.calls.get(0), context)
+                : observedVersion >= firstVersion;
     }
 
     private void addDrop(SentWrite drop, long version) {

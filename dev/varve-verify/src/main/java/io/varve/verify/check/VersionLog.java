@@ -69,6 +69,12 @@ final class VersionLog {
         return version == null ? null : version.writer;
     }
 
+    /** Returns whether the history shows that version {@code number} created the database. */
+    boolean isCreation(long number) {
+        SentWrite writer = findWriter(number);
+        return writer != null && writer.write instanceof ClientCall.Create;
+    }
+
     private void addWrite(RecordedCall call) {
         if (call.call() instanceof Write write) {
             SentWrite sent = writesByLabel.computeIfAbsent(write.label(), label -> new SentWrite(write));

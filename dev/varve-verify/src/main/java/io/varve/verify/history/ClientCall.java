@@ -55,8 +55,12 @@ public sealed interface ClientCall {
         }
     }
 
-    /** Drops the database. */
-    record Drop(String requestId) implements Write {
+    /** Drops the database that has {@code observedVersion}, or by name if that is null. */
+    record Drop(String requestId, @Nullable Long observedVersion) implements Write {
+        public Drop(String requestId) {
+            this(requestId, null);
+        }
+
         @Override
         public String label() {
             return requestId;
@@ -99,18 +103,24 @@ public sealed interface ClientCall {
     /** Commits the content of {@code version} again. */
     record RestoreVersion(String label, String requestId, long version) implements Write {}
 
-    /** A call on the tag that was meant to name {@code version}. */
+    /** A call on the tag that was meant to name {@code version}. {@code tag} is a label, which no later tag of the same name has. */
     record TagCall(TagStep step, String tag, long version) implements ClientCall {}
 
     /** The method that a {@link TagCall} invokes. */
     enum TagStep {
         CREATE,
         OPEN,
-        DELETE
+        DELETE,
+        /** A deletion with the id of an earlier tag that had the same name. */
+        DELETE_PREDECESSOR
     }
 
-    /** Expires the versions below {@code beforeVersion}. */
-    record Expire(long beforeVersion) implements ClientCall {}
+    /** Expires the versions below {@code beforeVersion}, in the database that has {@code observedVersion} or else by name. */
+    record Expire(long beforeVersion, @Nullable Long observedVersion) implements ClientCall {
+        public Expire(long beforeVersion) {
+            this(beforeVersion, null);
+        }
+    }
 
     /** Polls a change feed that has delivered the versions up to {@code afterVersion}. */
     record PollFeed(long afterVersion) implements ClientCall {}

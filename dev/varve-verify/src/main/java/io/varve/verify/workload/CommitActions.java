@@ -106,9 +106,10 @@ final class CommitActions {
             return tenant.createDatabase(createId);
         }
         RequestId dropId = worker.generateRequestId();
+        Long observedVersion = tenant.selectObservedVersion();
         return ReadActions.readHistory(tenant)
-                .thenCompose(versions -> tenant.dropDatabase(dropId))
-                .thenRun(() -> worker.saveRequest(() -> tenant.dropDatabase(dropId)))
+                .thenCompose(versions -> tenant.dropDatabase(dropId, observedVersion))
+                .thenRun(() -> worker.saveRequest(() -> tenant.dropDatabase(dropId, observedVersion)))
                 .thenCompose(unused -> tenant.createDatabase(createId));
     }
 

@@ -3,6 +3,8 @@ package io.varve.verify.workload;
 import static io.varve.verify.history.AsyncLoop.continueIfPresent;
 
 import io.varve.client.ChangeFeed;
+import io.varve.client.ExpiryRule;
+import io.varve.client.TagInfo;
 import io.varve.protocol.RequestId;
 import io.varve.verify.history.CallResult;
 import io.varve.verify.history.CallResults;
@@ -11,31 +13,35 @@ import io.varve.verify.history.ClientCall.TagCall;
 import io.varve.verify.history.ClientCall.TagStep;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tags, restores, version expiry and change feeds. */
 final class HistoryActions {
     private static final Duration MAX_TAG_LIFETIME = Duration.ofMillis(600);
     private static final int MAX_EXPIRED_VERSION_COUNT = 500;
     private static final int POLL_COUNT = 3;
+    private static final int DELETE_ATTEMPT_COUNT = 2;
 
     private HistoryActions() {}
 
-    /** Tags a version, expires the versions around it, reads it and usually deletes the tag. */
+    /** Tags a version, expires the versions around it, reads it and usually deletes the tag. It then often reuses the name. */
     static CompletableFuture<?> tagVersion(Tenant tenant) {
-        String tag = tenant.worker.generateLabel();
-        long version = tenant.selectPastVersion();
-        return tenant.recordCall(
-                        new TagCall(TagStep.CREATE, tag, version),
-                        () -> tenant.database.createTagAsync(tag, version),
-                        unused -> new CallResult.Done())
-                .thenCompose(unused -> expireVersions(tenant))
-                .thenCompose(unused -> tenant.worker.delayRandomly(MAX_TAG_LIFETIME))
-                .thenCompose(unused -> readTag(tenant, tag, version))
-                .thenCompose(unused ->
-                        tenant.random.nextInt(8) == 0 ? CompletableFuture.allOf() : deleteTag(tenant, tag, version));
+        String name = tenant.worker.generateLabel();
+        Tag tag = new Tag(name, name, tenant.selectPastVersion());
+        return createTag(tenant, tag)
+                .thenCompose(created -> expireVersions(tenant)
+                        .thenCompose(unused -> tenant.worker.delayRandomly(MAX_TAG_LIFETIME))
+                        .thenCompose(unused -> readTag(tenant, tag))
+                        .thenCompose(unused -> tenant.random.nextInt(8) == 0
+                                ? CompletableFuture.allOf()
+                                : deleteTag(tenant, tag, created, DELETE_ATTEMPT_COUNT)
+                                        .thenCompose(isDeleted -> isDeleted && created.isPresent()
+                                                ? reuseName(tenant, created.get())
+                                                : CompletableFuture.allOf())));
     }
 
     static CompletableFuture<?> restoreVersion(Tenant tenant) {
@@ -59,10 +65,7 @@ final class HistoryActions {
                     long beforeVersion = versions.isEmpty()
                             ? 0
                             : tenant.worker.selectFrom(versions).version() + 1;
-                    return tenant.recordCall(
-                                    new ClientCall.Expire(beforeVersion),
-                                    () -> tenant.database.expireVersionsAsync(beforeVersion),
-                                    CallResult.Horizon::new)
+                    return sendExpiry(tenant, beforeVersion, tenant.selectObservedVersion())
                             .thenAccept(
                                     horizon -> tenant.knownHorizon = Math.max(tenant.knownHorizon, horizon.orElse(0L)));
                 });
@@ -92,20 +95,69 @@ final class HistoryActions {
                         tenant, feed, afterVersion + versions.map(List::size).orElse(0), remainingCount - 1));
     }
 
-    private static CompletableFuture<Void> readTag(Tenant tenant, String tag, long version) {
+    /** With an observed version, a count and a version select the same horizon, whatever is committed meanwhile. */
+    private static CompletableFuture<Optional<Long>> sendExpiry(
+            Tenant tenant, long beforeVersion, @Nullable Long observedVersion) {
+        ExpiryRule rule = ExpiryRule.beforeVersion(beforeVersion);
+        long horizon = observedVersion == null ? beforeVersion : Math.min(beforeVersion, observedVersion);
+        if (observedVersion != null) {
+            rule = (tenant.random.nextBoolean() ? rule : ExpiryRule.keepVersions(observedVersion - horizon + 1))
+                    .withObservedVersion(observedVersion);
+        }
+        ExpiryRule sentRule = rule;
+        return tenant.recordCall(
+                new ClientCall.Expire(horizon, observedVersion),
+                () -> tenant.database.expireVersionsAsync(sentRule),
+                CallResult.Horizon::new);
+    }
+
+    /** Creates a namesake of the deleted {@code predecessor}, which neither its id nor a pending deletion of it may remove. */
+    private static CompletableFuture<Void> reuseName(Tenant tenant, TagInfo predecessor) {
+        Tag tag = new Tag(tenant.worker.generateLabel(), predecessor.name(), tenant.selectPastVersion());
+        return createTag(tenant, tag)
+                .thenCompose(created -> tenant.recordCall(
+                                tag.describeCall(TagStep.DELETE_PREDECESSOR),
+                                () -> tenant.database.deleteTagAsync(tag.name, predecessor.id()),
+                                unused -> new CallResult.Done())
+                        .thenCompose(unused -> tenant.worker.delayRandomly(MAX_TAG_LIFETIME))
+                        .thenCompose(unused -> readTag(tenant, tag))
+                        .thenCompose(unused -> CompletableFuture.allOf(deleteTag(tenant, tag, created, 1))));
+    }
+
+    private static CompletableFuture<Optional<TagInfo>> createTag(Tenant tenant, Tag tag) {
+        return tenant.recordCall(
+                tag.describeCall(TagStep.CREATE),
+                () -> tenant.database.createTagAsync(tag.name, tag.version),
+                unused -> new CallResult.Done());
+    }
+
+    private static CompletableFuture<Void> readTag(Tenant tenant, Tag tag) {
         return continueIfPresent(
                 tenant.recordCall(
-                        new TagCall(TagStep.OPEN, tag, version),
-                        () -> tenant.database.getSnapshotAsync(tag),
+                        tag.describeCall(TagStep.OPEN),
+                        () -> tenant.database.getSnapshotAsync(tag.name),
                         snapshot -> new CallResult.OpenedVersion(snapshot.getVersion())),
                 snapshot -> ReadActions.readContent(tenant, snapshot));
     }
 
-    private static CompletableFuture<Void> deleteTag(Tenant tenant, String tag, long version) {
+    /** Deletes {@code tag} by its id or its name, and returns whether one of up to {@code attemptCount} calls succeeded. */
+    private static CompletableFuture<Boolean> deleteTag(
+            Tenant tenant, Tag tag, Optional<TagInfo> created, int attemptCount) {
         return tenant.recordCall(
-                        new TagCall(TagStep.DELETE, tag, version),
-                        () -> tenant.database.deleteTagAsync(tag),
+                        tag.describeCall(TagStep.DELETE),
+                        () -> created.isPresent() && tenant.random.nextBoolean()
+                                ? tenant.database.deleteTagAsync(
+                                        tag.name, created.get().id())
+                                : tenant.database.deleteTagAsync(tag.name),
                         unused -> new CallResult.Done())
-                .thenCompose(unused -> readTag(tenant, tag, version));
+                .thenCompose(result -> result.isEmpty() && attemptCount > 1
+                        ? deleteTag(tenant, tag, created, attemptCount - 1)
+                        : readTag(tenant, tag).thenApply(unused -> result.isPresent()));
+    }
+
+    private record Tag(String label, String name, long version) {
+        TagCall describeCall(TagStep step) {
+            return new TagCall(step, label, version);
+        }
     }
 }

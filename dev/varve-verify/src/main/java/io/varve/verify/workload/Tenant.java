@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One worker's recorded access to one database, and what it last learned about it. */
 final class Tenant {
@@ -65,9 +66,22 @@ final class Tenant {
                 new ClientCall.Create(id.toString()), () -> worker.client.createDatabaseAsync(database.getName(), id));
     }
 
-    CompletableFuture<?> dropDatabase(RequestId id) {
+    /** Returns the argument of a removal: null for one by name, the known version, or an earlier one, perhaps of a dropped namesake. */
+    @Nullable
+    Long selectObservedVersion() {
+        return switch (knownVersion < 0 ? 0 : random.nextInt(3)) {
+            case 0 -> null;
+            case 1 -> Long.valueOf(knownVersion);
+            default -> Long.valueOf(selectPastVersion());
+        };
+    }
+
+    CompletableFuture<?> dropDatabase(RequestId id, @Nullable Long observedVersion) {
         return sendWrite(
-                new ClientCall.Drop(id.toString()), () -> worker.client.forceDropDatabaseAsync(database.getName(), id));
+                new ClientCall.Drop(id.toString(), observedVersion),
+                () -> observedVersion == null
+                        ? worker.client.forceDropDatabaseAsync(database.getName(), id)
+                        : worker.client.forceDropDatabaseAsync(database.getName(), observedVersion, id));
     }
 
     /** Sends {@code plan}, and resolves half of the uncertain outcomes. The others may still take effect. */
