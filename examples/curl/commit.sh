@@ -29,7 +29,11 @@ post_request() {
     if ! curl "${curl_options[@]}" --header 'Content-Type: application/json' --data-binary "@$work_directory/request" \
         --output "$work_directory/response" "$url/v1/$1" "${@:2}"; then
         cat "$work_directory/response" >&2
-        # Without reading outcome_class, a failure must count as uncertain.
+        # A superseded run had no effect, so run the script again.
+        if jq --exit-status '.failure.code == "SUPERSEDED"' "$work_directory/response" &>/dev/null; then
+            exit 6
+        fi
+        # Without reading outcome_class, any other failure must count as uncertain.
         exit 4
     fi
     cat "$work_directory/response"

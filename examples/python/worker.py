@@ -58,6 +58,12 @@ class AlreadyCommittedError(JobError):
     exit_code = 5
 
 
+class SupersededError(JobError):
+    """This run had no effect, but another may commit the job. Run it again with the same key, and do not resolve it."""
+
+    exit_code = 6
+
+
 def generate_request_id(cluster_id: str) -> str:
     """Returns a version 7 UUID that only this cluster runs."""
     random_bits = uuid.uuid4().int & ((1 << 76) - 1)
@@ -104,6 +110,8 @@ class Client:
 
     def _classify_failure(self, job: Json, failure: Json) -> JobError:
         outcome_class, message = failure["outcome_class"], failure["message"]
+        if failure["code"] == "SUPERSEDED":
+            return SupersededError(message)
         if outcome_class == "IDENTITY_REUSED":
             return AlreadyCommittedError(message)
         if outcome_class == "REFUSED" and int(failure["log_position"]) != 0:

@@ -23,7 +23,7 @@ def test_resolve_of_other_client_stops_call_that_has_sent_nothing(
             await begin_run(job)
 
         patch.setattr(Job, "begin_run", begin_after_resolve)
-        with pytest.raises(varve.UncertainOutcomeError) as error:
+        with pytest.raises(varve.SupersededError) as error:
             database.get_table("events").append({"id": [1]}, idempotency_key="job")
     assert error.value.code == "SUPERSEDED"
     assert not database.get_table("events").append({"id": [1]}, idempotency_key="job").replayed

@@ -117,7 +117,7 @@ def test_resolve_stops_own_call_without_log_position(node: ScriptedNode) -> None
         assert database.resolve(idempotency_key="job").state is varve.OutcomeState.CANCELLED
         node.scripts["get_log_position"] = "POSITION+99"
 
-        with pytest.raises(varve.UncertainOutcomeError) as error:
+        with pytest.raises(varve.SupersededError) as error:
             futures[0].result()
         assert (error.value.code, futures[1].result().version) == ("SUPERSEDED", 5)
         assert {request.idempotency_key for request in node.requests["commit_rows"]} == {"other"}

@@ -17,6 +17,7 @@ from varve.errors import (
     IdentityReusedError,
     RejectedError,
     RequestIdReusedError,
+    SupersededError,
     UncertainOutcomeError,
     VarveError,
     create_rejection,
@@ -163,8 +164,8 @@ class Job:
         if self._key_state is not None:
             await self._fetch_log_position()
             if self._key_state.is_resolved:
-                message = "This client resolved the key before the call had read its log position"
-                raise self._create_uncertain_error(Failure(code=failures.SUPERSEDED, message=message))
+                message = "This client resolved the key before the call had read its log position; run the job again"
+                raise SupersededError(Failure(code=failures.SUPERSEDED, message=message))
 
     async def send_first_read(self, request: Request, accepted_code: int | None = None) -> Response:
         """Sends a read that precedes the first attempt. Any failure but `accepted_code` ends the run."""
@@ -280,6 +281,9 @@ class Job:
 
     async def _classify_failure(self, response: Response) -> VarveError:
         failure = response.failure
+        if failure.code == failures.SUPERSEDED:
+            # The key had no commit at this answer, and its fence stops every attempt with this run's position.
+            return SupersededError(failure)
         match failure.outcome_class:
             case failures.IDENTITY_REUSED:
                 return _create_reuse_error(failure)

@@ -1,4 +1,4 @@
-"""The outcome classes. Only `RejectedError` means that a mutation had no effect."""
+"""The outcome classes. Only `RejectedError` means that no run of a mutation had an effect."""
 
 from varve.results import CommitResult
 from varve.v1 import failure_pb2 as failures
@@ -87,6 +87,14 @@ class AlreadyCommittedError(IdentityReusedError):
 
 class RequestIdReusedError(IdentityReusedError):
     """The request id names an earlier mutation with other arguments."""
+
+
+class SupersededError(VarveError):
+    """This run of a keyed job had no effect and never will, but another run may commit the job.
+
+    Its key was resolved, or another run failed, after it began. Run the job again with the same key, and with a new
+    request id if you saved one. Do not call `resolve`, which would stop the other runs too.
+    """
 
 
 class UncertainOutcomeError(VarveError):

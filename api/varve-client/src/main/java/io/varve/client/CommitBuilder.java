@@ -188,6 +188,7 @@ public final class CommitBuilder {
      * Commits the changes, and returns once the version is durable.
      *
      * @throws RejectedException if the commit had no effect; {@link VersionConflictException} for a precondition
+     * @throws SupersededException if the key was resolved, or another run of it failed, after this run began
      * @throws UncertainOutcomeException if the commit may have taken effect
      * @throws AlreadyCommittedException if the idempotency key was committed with other content
      * @throws RequestIdReusedException if the request id was used with other arguments

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
@@ -22,6 +23,9 @@ final class Exceptions {
 
     /** The outcome class of {@code failure} must cover every attempt of {@code identity}. */
     static VarveException forMutation(String database, Supplier<RequestIdentity> identity, Failure failure) {
+        if (OutcomeClassifier.isSuperseded(failure)) {
+            return new SupersededException(failure);
+        }
         return switch (failure.getOutcomeClass()) {
             case REFUSED, INVALID, NOT_ADMITTED -> RejectedException.fromFailure(failure);
             case IDENTITY_REUSED ->

@@ -234,6 +234,7 @@ public final class Job {
      * and so is the cause of an uncertain outcome with the code {@code INVALID_ARGUMENT}.
      *
      * @throws AlreadyCommittedException if they fail and the job has committed
+     * @throws SupersededException if the job's key was fenced after this run began, and the run had no effect
      * @throws UncertainOutcomeException if they fail and the job may have taken effect. It names {@link #getIdentity}
      */
     public <T, E extends Exception> T runSteps(Steps<T, E> steps) throws E {
@@ -328,7 +329,8 @@ public final class Job {
     private @Nullable Call<Response> startResolution(Exception error) {
         boolean statesOutcome = error instanceof AlreadyCommittedException
                 || error instanceof RequestIdReusedException
-                || error instanceof UncertainOutcomeException;
+                || error instanceof UncertainOutcomeException
+                || (error instanceof SupersededException && !state.getOutcome().mayHaveOwnEffect());
         if (statesOutcome || !mayHaveEffect()) {
             return null;
         }

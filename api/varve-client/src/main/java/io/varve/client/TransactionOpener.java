@@ -86,7 +86,9 @@ final class TransactionOpener {
                         job = job.adoptIdentity(response.getTransaction());
                     }
                     transaction = new Transaction(database, job, response.getTransaction());
-                    return job.beginRun(operation).thenApply(lookup -> lookup.hasFailure() ? lookup : response);
+                    return job.beginRun(operation)
+                            .thenApply(lookup ->
+                                    lookup.hasFailure() ? OutcomeClassifier.classifyPartialResume(lookup) : response);
                 });
     }
 

@@ -2,7 +2,7 @@ package io.varve.client;
 
 import io.varve.protocol.v1.FailureCode;
 
-/** The base of all client exceptions. Of these, only a {@link RejectedException} means that a mutation had no effect. */
+/** The base of all client exceptions. Only a {@link RejectedException} means that no run of a mutation had an effect. */
 public abstract class VarveException extends RuntimeException {
     private final FailureCode code;
 

@@ -156,7 +156,7 @@ class OutcomeTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"LEDGER_EXPIRED", "SUPERSEDED"})
+    @EnumSource(names = {"LEDGER_EXPIRED", "REQUEST_ID_IN_USE"})
     void stopsAtFinalUncertainty(FailureCode code) {
         cluster.respond(COMMIT, newFailure(code), newReceipt(1));
 
@@ -346,11 +346,8 @@ class OutcomeTest {
         delayedReads.forEach(
                 read -> cluster.reply(read, read.request().hasGetOutcome() ? cancelled : newLogStatus(18)));
 
-        assertThat(cluster.awaitFailure(call))
-                .isInstanceOfSatisfying(
-                        UncertainOutcomeException.class,
-                        e -> assertThat(e.getCode()).isEqualTo(FailureCode.SUPERSEDED));
-        assertThat(cluster.awaitFailure(run)).isInstanceOf(UncertainOutcomeException.class);
+        assertThat(cluster.awaitFailure(call)).isInstanceOf(SupersededException.class);
+        assertThat(cluster.awaitFailure(run)).isInstanceOf(SupersededException.class);
         assertThat(cluster.getAttempts(RESOLVE)).hasSize(1);
         assertThat(cluster.getAttempts(Request.OperationCase.BEGIN_TRANSACTION)).isEmpty();
         assertThat(cluster.environment.await(otherCall).version()).isEqualTo(5);

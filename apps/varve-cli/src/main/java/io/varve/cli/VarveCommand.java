@@ -64,7 +64,8 @@ import picocli.CommandLine.Model.OptionSpec;
             "2:Usage error",
             "3:Version conflict, no effect",
             "4:Uncertain outcome",
-            "5:The key or request id was already used for other content"
+            "5:The key or request id was already used for other content",
+            "6:Another run superseded this one, which had no effect; run it again"
         })
 public final class VarveCommand implements Invocation.Holder {
     private static final List<Class<?>> SUBCOMMANDS = List.of(

@@ -2,6 +2,7 @@ package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.varve.cli.command.ExitCodes;
 import io.varve.cli.command.Invocation;
@@ -14,6 +15,7 @@ import io.varve.protocol.v1.Failure;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.GetSnapshot;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
 import io.varve.server.rpc.RpcServer;
 import java.io.IOException;
@@ -47,7 +49,9 @@ class ExitCodeTest extends TableCommandTestBase {
         /** The request executes, and its reply is lost. */
         LOST_REPLY,
         /** The request gets no answer, and executes after the command and its resolve. */
-        LATE_REQUEST
+        LATE_REQUEST,
+        /** Another process resolves the job's key just before the request executes. */
+        FENCE
     }
 
     private enum Identity {
@@ -70,6 +74,21 @@ class ExitCodeTest extends TableCommandTestBase {
     @Test
     void exitCodesOfDeleteAreTrue() throws IOException {
         checkCommand("delete DB t --where=id=1", Identity.REQUEST_ID, List.of(Fault.LOST_REPLY));
+    }
+
+    @Test
+    void supersededRunHasItsOwnExitCode() throws IOException {
+        Object[] command = {"import", database, "t", writeFile("rows.csv", "id\n1\n"), "--idempotency-key=job"};
+        try (FaultyProxy proxy = new FaultyProxy(Fault.FENCE, 1)) {
+            JsonNode report = CommandResult.runCommand(
+                            List.of("--output=json", "--endpoints=" + proxy.getAddress()), command)
+                    .parseJson(6);
+
+            assertThat(report.get("error").textValue()).isEqualTo("superseded");
+            assertThat(report.has("resolve_command")).isFalse();
+        }
+        assertThat(getVersion()).isZero();
+        assertThat(runJson(command).parseJson(0).get("replayed").booleanValue()).isFalse();
     }
 
     @Test
@@ -221,6 +240,13 @@ class ExitCodeTest extends TableCommandTestBase {
             return switch (fault) {
                 case OUTAGE, SINGLE_FAILURE -> CompletableFuture.completedFuture(NOT_ADMITTED);
                 case LOST_REPLY -> forwardRequest(request).thenApply(response -> NO_ANSWER);
+                case FENCE ->
+                    forwardRequest(Request.newBuilder()
+                                    .setDatabase(database)
+                                    .setIdempotencyKey("job")
+                                    .setResolve(Resolve.getDefaultInstance())
+                                    .build())
+                            .thenCompose(resolution -> forwardRequest(request));
                 case LATE_REQUEST -> {
                     lateRequests.add(request);
                     yield CompletableFuture.completedFuture(NO_ANSWER);

@@ -8,6 +8,7 @@ import io.varve.client.Database;
 import io.varve.client.Erasure;
 import io.varve.client.ExpiryRule;
 import io.varve.client.NotFoundException;
+import io.varve.client.ReleaseEstimate;
 import io.varve.client.Transaction;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
@@ -206,6 +207,64 @@ class HistoryCommandsTest {
             runJson("db", "drop", name, "--yes", "--force").assertExitCode(0);
         }
         assertError(runJson("history", name), "database_not_found");
+    }
+
+    @Test
+    void tagIdSparesNamesake() {
+        String create = "--request-id=" + RequestId.generate();
+        long oldId = runJson("tag", "create", name, "good", create)
+                .parseJson(0)
+                .get("tag_id")
+                .asLong();
+        runJson("tag", "delete", name, "good", "--tag-id", oldId).assertExitCode(0);
+        runJson("tag", "create", name, "good").assertExitCode(0);
+
+        assertThat(runJson("tag", "create", name, "good", create)
+                        .parseJson(0)
+                        .get("tag_id")
+                        .asLong())
+                .isEqualTo(oldId);
+        runJson("tag", "delete", name, "good", "--tag-id", oldId).assertExitCode(3);
+        runJson("tag", "delete", name, "good", "--tag-id", 0).assertExitCode(2);
+        JsonNode newId = runJson("tag", "list", name).parseJson(0).findValue("tag_id");
+        runJson("tag", "delete", name, "good", "--tag-id", newId).assertExitCode(0);
+    }
+
+    @Test
+    void observedVersionBoundsExpiryAndSparesNamesake() {
+        assertThat(runJson("expire", name, "--keep-versions=1", "--dry-run")
+                        .parseJson(0)
+                        .get("observed_version")
+                        .asLong())
+                .isEqualTo(3);
+        assertThat(runJson("expire", name, "--keep-versions=1", "--observed-version=2", "--yes")
+                        .parseJson(0)
+                        .get("horizon")
+                        .asLong())
+                .isEqualTo(2);
+        runJson("db", "drop", name, "--observed-version=2", "--yes").assertExitCode(0);
+        client.createDatabase(name);
+
+        for (String mode : List.of("--yes", "--dry-run")) {
+            runJson("db", "drop", name, "--observed-version=3", mode).assertExitCode(3);
+            runJson("db", "drop", name, "--observed-version=5", mode).assertExitCode(3);
+            runJson("db", "drop", name, "--observed-version=-1", mode).assertExitCode(2);
+            runJson("expire", name, "--keep-versions=1", "--observed-version=3", mode)
+                    .assertExitCode(3);
+        }
+        runJson("db", "drop", name, "--observed-version=4", "--yes").assertExitCode(0);
+    }
+
+    @Test
+    void confirmedEstimateSparesNamesake() {
+        ReleaseEstimate drop = database.estimateDrop();
+        ExpiryRule expiry = ExpiryRule.keepVersions(1).limitTo(database.estimateExpiry(ExpiryRule.keepVersions(1)));
+        client.dropDatabase(name);
+        client.createDatabase(name);
+
+        assertThatThrownBy(() -> database.newJob(null, null).dropDatabase(true, drop))
+                .isInstanceOf(VersionConflictException.class);
+        assertThatThrownBy(() -> database.expireVersions(expiry)).isInstanceOf(VersionConflictException.class);
     }
 
     @Test

@@ -3,13 +3,19 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import io.varve.client.VarveClient;
 import io.varve.protocol.Limits;
 import io.varve.server.NodeServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -116,6 +122,39 @@ class HttpExamplesTest {
         assertThat(runProgram(command).assertExitCode(5).stderr()).contains("this request is invalid");
     }
 
+    @Test
+    void supersededRunHasItsOwnExitCode() throws IOException {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext(
+                "/v1/get_log_position",
+                exchange -> sendResponse(exchange, 200, "\"log_status\": {\"log_position\": 1}"));
+        node.createContext(
+                "/v1/commit",
+                exchange -> sendResponse(
+                        exchange,
+                        409,
+                        "\"failure\": {\"outcome_class\": \"UNCERTAIN\", \"code\": \"SUPERSEDED\", \"message\": \"\"}"));
+        node.start();
+        try {
+            String nodeUrl = "http://127.0.0.1:" + node.getAddress().getPort();
+            Path file = Files.writeString(directory.resolve("superseded"), "content");
+            runWithEnvironment(Map.of(), CURL_EXAMPLE, nodeUrl, "acme", "events", "job", file)
+                    .assertExitCode(6);
+            runWithEnvironment(Map.of(), PYTHON_EXAMPLE, "--urls", nodeUrl, "acme", "events", file)
+                    .assertExitCode(6);
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String result) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody()
+                    .write(("{\"replayed\": false, " + result + "}").getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
     private static void createDatabase(String name) {
         try (VarveClient client = cluster.openClient(cluster.secrets.getAdminTokenFile())) {
             client.createDatabase(name);
@@ -123,10 +162,15 @@ class HttpExamplesTest {
     }
 
     private static CommandResult runProgram(Object... command) throws IOException {
+        return runWithEnvironment(cluster.secrets.getAdminCredentials().toEnvironment(), command);
+    }
+
+    private static CommandResult runWithEnvironment(Map<String, String> environment, Object... command)
+            throws IOException {
         Path stderr = Files.createTempFile(directory, "stderr", "");
         ProcessBuilder builder =
                 new ProcessBuilder(Stream.of(command).map(Object::toString).toList()).redirectError(stderr.toFile());
-        builder.environment().putAll(cluster.secrets.getAdminCredentials().toEnvironment());
+        builder.environment().putAll(environment);
         builder.environment().put("no_proxy", "*");
         Process process = builder.start();
         ByteString stdout = ByteString.readFrom(process.getInputStream());

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PolicyCommandTest {
     private static Path directory;
@@ -98,6 +100,27 @@ class PolicyCommandTest {
                         .at("/rows/0/0")
                         .asInt())
                 .isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"conditional", "--database-prefix=conditional-"})
+    void changeWithLogPositionsSparesLaterOne(String target) {
+        runAsOperator("db", "create", "conditional");
+        String earlier = readLogPositions();
+        runAsOperator("policy", "set", target, "--max-bytes=100", earlier).assertExitCode(0);
+
+        runAsOperator("policy", "set", target, "--max-bytes=200", earlier).assertExitCode(3);
+        runAsOperator("policy", "remove", target, earlier).assertExitCode(3);
+        runAsOperator("policy", "remove", target, earlier + ",0").assertExitCode(2);
+        runAsOperator("policy", "remove", target, readLogPositions()).assertExitCode(0);
+    }
+
+    private static String readLogPositions() {
+        return "--log-positions="
+                + runAsOperator("policy", "positions")
+                        .parseJson(0)
+                        .get("log_positions")
+                        .textValue();
     }
 
     private static int countBlocks(String database) {

@@ -3,6 +3,7 @@ package io.varve.cli;
 import static io.varve.cli.StoredFormatTest.readOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.HostAndPort;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
@@ -85,8 +86,20 @@ class StoredFormat2Test {
             assertThat(readOutput(cluster, "compact", "acme", "orders", "--dropped-columns", "--output=json"))
                     .contains("\"version\":15,");
             assertThat(queryRows(cluster, ORDER_TOTALS, 15)).isEqualTo(queryRows(cluster, ORDER_TOTALS, 14));
+            assertTagHasId(cluster);
         }
         assertConsistent(storeUri);
+    }
+
+    /** Those releases stored no tag id. */
+    private static void assertTagHasId(List<String> cluster) {
+        JsonNode tagId = CommandResult.runCommand(cluster, "tag", "list", "acme", "--output=json")
+                .parseJson(0)
+                .findValue("tag_id");
+        readOutput(cluster, "tag", "delete", "acme", "release", "--tag-id", tagId);
+        readOutput(cluster, "tag", "create", "acme", "release");
+        CommandResult.runCommand(cluster, "tag", "delete", "acme", "release", "--tag-id", tagId)
+                .assertExitCode(3);
     }
 
     private static void assertEveryVersion(List<String> source) {

@@ -13,6 +13,7 @@ import io.varve.client.ExpiryRule;
 import io.varve.client.OffsetConflictException;
 import io.varve.client.Outcome;
 import io.varve.client.RequestIdentity;
+import io.varve.client.SupersededException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.protocol.BlockCodec;
@@ -208,7 +209,7 @@ class BatchAppendTest {
                 ? database.resolveAsync(RequestIdentity.ofIdempotencyKey("job"))
                 : CompletableFuture.completedFuture(null);
 
-        assertThatThrownBy(() -> appendValue(table, "a", "1", KEYED)).isInstanceOf(UncertainOutcomeException.class);
+        assertThatThrownBy(() -> appendValue(table, "a", "1", KEYED)).isInstanceOf(SupersededException.class);
         assertThat(database.getSnapshot().getVersion()).isZero();
     }
 

@@ -2,6 +2,7 @@ package io.varve.examples;
 
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
+import io.varve.client.SupersededException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
 import io.varve.protocol.security.Credentials;
@@ -30,16 +31,20 @@ public final class RestartableWorker {
     }
 
     private static CommitResult commitJob(Database database, int job) {
-        try {
-            // A job must produce the same bytes each time. Other bytes raise AlreadyCommittedException.
-            return database.newCommit()
-                    .addBlock("results", ("result of job " + job).getBytes(StandardCharsets.UTF_8))
-                    .idempotencyKey("job-" + job)
-                    .commit();
-        } catch (UncertainOutcomeException e) {
-            return database.resolve(e.request())
-                    .commit()
-                    .orElseThrow(() -> new IllegalStateException("Job " + job + " was not committed", e));
+        while (true) {
+            try {
+                // A job must produce the same bytes each time. Other bytes raise AlreadyCommittedException.
+                return database.newCommit()
+                        .addBlock("results", ("result of job " + job).getBytes(StandardCharsets.UTF_8))
+                        .idempotencyKey("job-" + job)
+                        .commit();
+            } catch (SupersededException e) {
+                System.err.println("Running job " + job + " again: " + e.getMessage());
+            } catch (UncertainOutcomeException e) {
+                return database.resolve(e.request())
+                        .commit()
+                        .orElseThrow(() -> new IllegalStateException("Job " + job + " was not committed", e));
+            }
         }
     }
 }

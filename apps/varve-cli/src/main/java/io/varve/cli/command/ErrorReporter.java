@@ -8,6 +8,7 @@ import io.varve.client.CommitResult;
 import io.varve.client.OffsetConflictException;
 import io.varve.client.RequestIdReusedException;
 import io.varve.client.RequestIdentity;
+import io.varve.client.SupersededException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveException;
 import io.varve.client.VersionConflictException;
@@ -95,6 +96,9 @@ public final class ErrorReporter {
     private int selectExitCode(Throwable error) {
         if (error instanceof AlreadyCommittedException || error instanceof RequestIdReusedException) {
             return ExitCodes.IDENTITY_REUSED;
+        }
+        if (error instanceof SupersededException && !invocation.hasEffectBesidesLastMutation()) {
+            return ExitCodes.SUPERSEDED;
         }
         // All remaining codes claim that the command had no effect, whichever of its steps failed.
         if (error instanceof UncertainOutcomeException || invocation.getFailureExitCode() != ExitCodes.FAILED) {

@@ -8,6 +8,7 @@ public final class ExitCodes {
     public static final int VERSION_CONFLICT = 3;
     public static final int UNCERTAIN_OUTCOME = 4;
     public static final int IDENTITY_REUSED = 5;
+    public static final int SUPERSEDED = 6;
 
     private ExitCodes() {}
 }

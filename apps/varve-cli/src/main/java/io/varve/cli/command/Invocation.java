@@ -147,9 +147,14 @@ public final class Invocation {
 
     /** Returns the exit code of a failure that has no classification. */
     int getFailureExitCode() {
-        return !hasPendingChange && findEffectiveMutation() == null && changedFile == null && !hasEffect
+        return findEffectiveMutation() == null && !hasEffectBesidesLastMutation()
                 ? ExitCodes.FAILED
                 : ExitCodes.UNCERTAIN_OUTCOME;
+    }
+
+    /** Returns whether the command may have changed anything, apart from the job of its last mutation. */
+    boolean hasEffectBesidesLastMutation() {
+        return hasPendingChange || earlierMutation != null || changedFile != null || hasEffect;
     }
 
     public OutputFormat getFormat() {

@@ -46,17 +46,15 @@ public final class Deduplicator {
                         exemptId, request.getCommit().getTransaction().getId())) {
             // A refusal would be untrue if that transaction commits.
             return Failures.newResponse(
-                    FailureCode.SUPERSEDED,
+                    FailureCode.REQUEST_ID_IN_USE,
                     "Request " + id + " was cancelled, except for transaction " + exemptId + "; resolve it");
         }
         Response response = IdempotencyKeys.isSuperseded(keyEntry, request, getOwner(request))
                         || isFencedInAnotherLog(decision, keyEntry, request)
                 ? newSupersededResponse(decision, request, keyEntry)
                 : executeMutation(decision, request, mutation);
-        if (Failures.hasCode(response, FailureCode.SUPERSEDED)
-                && request.getLogPosition() >= keyEntry.getFencePosition()
-                && !isFencedInAnotherLog(decision, keyEntry, request)) {
-            // Only its time supersedes the run, which may in fact be later than the fence. Its id stays usable.
+        if (Failures.hasCode(response, FailureCode.SUPERSEDED) && isSupersededOnlyByTime(decision, keyEntry, request)) {
+            // The run may in fact be later than the fence, so its id stays usable.
             return response;
         }
         if (id != null) {
@@ -176,11 +174,16 @@ public final class Deduplicator {
                         || request.getLogPosition() == entry.getFencePosition());
     }
 
+    private static boolean isSupersededOnlyByTime(Decision decision, KeyEntry entry, Request request) {
+        return request.getLogPosition() >= entry.getFencePosition() && !isFencedInAnotherLog(decision, entry, request);
+    }
+
     private static String getOwner(Request request) {
         return request.getCommit().getTransaction().getOwner();
     }
 
     private static Response newSupersededResponse(Decision decision, Request request, KeyEntry entry) {
+        boolean usesUpId = !request.getRequestId().isEmpty() && !isSupersededOnlyByTime(decision, entry, request);
         boolean needsId = RestoredDatabases.isRestored(decision.getView(), request.getDatabase())
                 && !hasLocalPosition(entry, request);
         String message = "Idempotency key '" + request.getIdempotencyKey()
@@ -189,7 +192,7 @@ public final class Deduplicator {
                 + ". This run has no effect. Run the job again, without a resolve, which would stop its other runs"
                 + (needsId
                         ? ". After a restore from a backup, that run needs a new request_id that names this cluster"
-                        : "");
+                        : usesUpId ? ". That run cannot reuse this request id" : "");
         return Failures.newResponse(
                 Failures.newFailure(FailureCode.SUPERSEDED, message).setLogPosition(entry.getFencePosition()));
     }

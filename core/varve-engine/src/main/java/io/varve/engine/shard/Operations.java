@@ -51,7 +51,10 @@ final class Operations {
         }
         Response response = Deduplicator.executeOnce(
                 decision, request, StoredTransactionOutcomes.INSTANCE, Operations::executeMutation);
-        if (request.getCommit().hasTransaction() && response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED) {
+        // R10: a later fence may exempt the transaction's owner, and must not revive a commit that was superseded.
+        boolean isFinalFailure = response.getFailure().getOutcomeClass() == OutcomeClass.REFUSED
+                || Failures.hasCode(response, FailureCode.SUPERSEDED);
+        if (request.getCommit().hasTransaction() && isFinalFailure) {
             Transactions.fenceCommitAttempts(decision, request);
         }
         return request.hasCreateTag() ? Tags.addMissingTagId(response) : response;

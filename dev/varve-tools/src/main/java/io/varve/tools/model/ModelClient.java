@@ -7,6 +7,7 @@ import io.varve.client.Database;
 import io.varve.client.Job;
 import io.varve.client.RejectedException;
 import io.varve.client.Snapshot;
+import io.varve.client.SupersededException;
 import io.varve.client.UnavailableException;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VarveClient;
@@ -151,6 +152,9 @@ record ModelClient(Tenant tenant, VarveClient client, SplittableRandom random, R
                     retryDuringOutage(() -> getDatabase().resolve(e.request())).commit();
             report.countEvent(commit.isPresent() ? "uncertain.committed" : "uncertain.cancelled");
             return commit.map(this::lookUpResult);
+        } catch (SupersededException e) {
+            report.countEvent("error." + e.getCode());
+            return Optional.empty();
         } catch (AlreadyCommittedException e) {
             return Optional.of(lookUpResult(e.getExistingCommit()));
         } catch (RuntimeException e) {

@@ -50,7 +50,8 @@ public final class Checker {
         List<CallResult.Receipt> receipts = selectResults(mutations, CallResult.Receipt.class);
         List<CallResult.Thrown> errors = selectResults(mutations, CallResult.Thrown.class);
         List<RecordedCall> uncertain = mutations.stream()
-                .filter(call -> call.hasError(ErrorClass.UNCERTAIN))
+                // Neither tells whether the job took effect.
+                .filter(call -> call.hasError(ErrorClass.UNCERTAIN) || call.hasError(ErrorClass.SUPERSEDED))
                 .toList();
         AvailabilityCheck.checkAvailability(context, mutations.size(), uncertain.size());
         return new CheckReport(

@@ -19,8 +19,14 @@ final class FailureCodes {
         return result instanceof CallResult.Thrown thrown
                 && thrown.errorClass() != CallResult.ErrorClass.UNEXPECTED
                 && thrown.code() != FailureCode.LEDGER_EXPIRED
-                && thrown.code() != FailureCode.SUPERSEDED
+                && !isStoppedByOtherRun(result)
                 && (hasClass(result, OutcomeClass.UNCERTAIN) || hasClass(result, OutcomeClass.NOT_ADMITTED));
+    }
+
+    /** Whether {@code result} says that a fence of the key, or a cancellation of the request id, stopped the call. */
+    static boolean isStoppedByOtherRun(@Nullable CallResult result) {
+        return result instanceof CallResult.Thrown thrown
+                && (thrown.code() == FailureCode.SUPERSEDED || thrown.code() == FailureCode.REQUEST_ID_IN_USE);
     }
 
     private static boolean hasClass(@Nullable CallResult result, OutcomeClass outcomeClass) {

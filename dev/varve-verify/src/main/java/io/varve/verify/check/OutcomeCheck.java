@@ -20,7 +20,9 @@ import io.varve.verify.history.ClientCall.CommitEdits;
 import io.varve.verify.history.ClientCall.LookUp;
 import io.varve.verify.history.RecordedCall;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks that every reported outcome of a write agrees with what the write did (P3). */
 final class OutcomeCheck {
@@ -91,6 +93,8 @@ final class OutcomeCheck {
             } else {
                 checkFence(call, sent.write.key());
             }
+        } else if (call.hasError(ErrorClass.SUPERSEDED)) {
+            checkSupersededRun(sent, call);
         } else if (call.hasError(FailureCode.REQUEST_ID_REUSED)) {
             if (log.writesBySavedId.get(sent.write.requestId()).size() < 2 || sent.version != null) {
                 context.reportViolation(WRONG_IDENTITY, "No other write holds the request id", call);
@@ -98,6 +102,35 @@ final class OutcomeCheck {
         } else if (sent.write instanceof CommitEdits commit) {
             checkReplayedContent(call, commit);
         }
+    }
+
+    /** Neither {@code call} nor an earlier attempt of its run may take effect. Another call can repeat the write as a new run. */
+    private void checkSupersededRun(SentWrite sent, RecordedCall call) {
+        Stream<ObservedVersion> candidates = Stream.of(
+                        log.versionsByKey.get(sent.write.key()),
+                        log.versionsByTransaction.get(sent.write.transactionId()))
+                .filter(Objects::nonNull);
+        candidates
+                .filter(version -> version.writer != null
+                        && version.writer.calls.stream()
+                                .allMatch(other ->
+                                        other.hasError(ErrorClass.SUPERSEDED) || isEarlierAttempt(other, call)))
+                .findFirst()
+                .ifPresent(version ->
+                        context.reportViolation(REJECTED_BUT_APPLIED, "A superseded run took effect", call, version));
+    }
+
+    /** The attempts of one run share the owner of a transaction, or the arguments of one process's job. */
+    private boolean isEarlierAttempt(RecordedCall other, RecordedCall call) {
+        if (!(other.call() instanceof CommitEdits earlier
+                && call.call() instanceof CommitEdits commit
+                && other.process().equals(call.process())
+                && context.isBefore(other.invokeNanos(), call.invokeNanos()))) {
+            return false;
+        }
+        return commit.owner().isEmpty()
+                ? !commit.jobArguments().isEmpty() && commit.jobArguments().equals(earlier.jobArguments())
+                : commit.owner().equals(earlier.owner());
     }
 
     /**

@@ -52,7 +52,7 @@ final class UncertaintyCheck {
         if (call.hasError(FailureCode.LEDGER_EXPIRED) && !mayBeExpired(call)) {
             context.reportViolation(
                     Violation.Kind.UNJUSTIFIED_UNCERTAIN, "The request id is within the ledger retention", call);
-        } else if (call.hasError(FailureCode.SUPERSEDED)
+        } else if (FailureCodes.isStoppedByOtherRun(call.result())
                 && !mayBeFenced(call)
                 && !hasOwnResolve(call)
                 && !hasOwnAbort(call)) {
@@ -153,7 +153,7 @@ final class UncertaintyCheck {
                 && fencingCallsByKey.get(write.key()).stream()
                         .anyMatch(other -> !other.equals(call)
                                 && !context.isBefore(call.completeNanos(), other.invokeNanos())
-                                && (other.hasError(FailureCode.SUPERSEDED)
+                                && (FailureCodes.isStoppedByOtherRun(other.result())
                                         ? isRepetitionOf(call, other)
                                         : mayFenceAfter(
                                                 other, findRunStart(call).invokeNanos())));

@@ -91,6 +91,8 @@ public sealed interface CallResult {
     enum ErrorClass {
         /** The call had no effect and never will. */
         REJECTED,
+        /** No attempt of the call's run had an effect or will have one. Another run may. */
+        SUPERSEDED,
         UNCERTAIN,
         IDENTITY_REUSED,
         /** Not an exception of the client API. */

@@ -5,6 +5,7 @@ import io.varve.client.CommitResult;
 import io.varve.client.Outcome;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdReusedException;
+import io.varve.client.SupersededException;
 import io.varve.client.TransactionInfo;
 import io.varve.client.VarveException;
 import io.varve.client.VersionConflictException;
@@ -67,6 +68,8 @@ public final class CallResults {
         } else if (error instanceof RequestIdReusedException reused) {
             existingCommit =
                     reused.getExistingCommit().map(CallResults::convertCommit).orElse(null);
+        } else if (error instanceof SupersededException) {
+            errorClass = ErrorClass.SUPERSEDED;
         } else {
             errorClass = error instanceof RejectedException ? ErrorClass.REJECTED : ErrorClass.UNCERTAIN;
         }

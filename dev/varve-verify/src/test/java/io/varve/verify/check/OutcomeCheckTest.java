@@ -20,8 +20,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.Outcome;
 import io.varve.protocol.v1.FailureCode;
+import io.varve.verify.history.CallResult;
 import io.varve.verify.history.CallResult.LedgerState;
 import io.varve.verify.history.CallResult.Receipt;
+import io.varve.verify.history.ClientCall;
 import io.varve.verify.history.ClientCall.CommitEdits;
 import io.varve.verify.history.ClientCall.Drop;
 import io.varve.verify.history.ClientCall.LookUp;
@@ -32,6 +34,9 @@ import io.varve.verify.history.Marker;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutcomeCheckTest {
     private static final Precondition AT_VERSION_0 = new Precondition(0, List.of());
@@ -60,20 +65,62 @@ class OutcomeCheckTest {
 
     @Test
     void findsConflictOfDropWithoutCreation() {
-        long call = history.invokeCall(new Drop(getId("late")));
+        long call = history.invokeCall(new Drop(getId("late"), 1L));
         history.addCall(new Drop(getId("drop")), new Receipt(1, 0, getId("drop"), false, 0, 0));
         history.completeCall(call, newConflict(1));
         history.addCreate(2);
         assertThat(history.findViolations()).containsExactly(Violation.Kind.UNJUSTIFIED_REFUSAL);
     }
 
-    @Test
-    void acceptsConflictOfDropAfterCreation() {
-        long call = history.invokeCall(new Drop(getId("late")));
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false", ", false"})
+    void acceptsConflictOnlyForVersionOfDroppedDatabase(Long observedVersion, boolean isAccepted) {
+        long drop = history.invokeCall(new Drop(getId("late"), observedVersion));
+        long expiry = history.invokeCall(new ClientCall.Expire(1, observedVersion));
         history.addCall(new Drop(getId("drop")), new Receipt(1, 0, getId("drop"), false, 0, 0));
         history.addCreate(2);
-        history.completeCall(call, newConflict(2));
-        assertThat(history.findViolations()).isEmpty();
+        history.completeCall(drop, newConflict(2));
+        history.completeCall(expiry, newConflict(2));
+        assertThat(history.finishAndCheck().violations())
+                .hasSize(isAccepted ? 0 : 2)
+                .allMatch(violation -> violation.kind() == Violation.Kind.UNJUSTIFIED_REFUSAL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsRemovalOfDatabaseThatItsCallerHadNotSeen(boolean isDrop) {
+        history.addCall(new Drop(getId("drop")), new Receipt(1, 0, getId("drop"), false, 0, 0));
+        history.addCreate(2);
+        if (isDrop) {
+            history.addCall(new Drop(getId("late"), 1L), new Receipt(2, 0, getId("late"), false, 0, 0));
+            history.addCreate(3);
+        } else {
+            history.addCall(new ClientCall.Expire(1, 1L), new CallResult.Horizon(2));
+        }
+        assertThat(history.findViolations()).containsExactly(Violation.Kind.STALE_PRECONDITION);
+    }
+
+    @Test
+    void findsTagThatTheIdOfItsPredecessorDeleted() {
+        history.addCall(new ClientCall.TagCall(ClientCall.TagStep.CREATE, "tag", 1), new CallResult.Done());
+        history.addCall(new ClientCall.TagCall(ClientCall.TagStep.DELETE_PREDECESSOR, "tag", 1), new CallResult.Done());
+        assertThat(history.findViolations()).containsExactly(Violation.Kind.STALE_PRECONDITION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsSupersededRunThatTookEffect(boolean isApplied) {
+        history.invokeCall(new ClientCall.LookUp(true, "", "job"));
+        history.addCall(
+                newCommit("b", "job", null),
+                new CallResult.Thrown(CallResult.ErrorClass.SUPERSEDED, FailureCode.SUPERSEDED, "", null, null));
+        if (isApplied) {
+            history.applyWrite(newCommit("b", "job", null));
+        } else {
+            history.addCommit(newCommit("c", "job", null));
+        }
+        assertThat(history.findViolations())
+                .isEqualTo(isApplied ? List.of(Violation.Kind.REJECTED_BUT_APPLIED) : List.of());
     }
 
     @Test

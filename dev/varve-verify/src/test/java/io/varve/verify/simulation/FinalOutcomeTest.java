@@ -11,6 +11,7 @@ import io.varve.client.InvalidRequestException;
 import io.varve.client.Job;
 import io.varve.client.Outcome;
 import io.varve.client.RequestIdentity;
+import io.varve.client.SupersededException;
 import io.varve.client.Transaction;
 import io.varve.client.TransactionInfo;
 import io.varve.client.TransactionOptions;
@@ -22,7 +23,9 @@ import io.varve.protocol.runtime.Cancellable;
 import io.varve.protocol.v1.BeginTransaction;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.Request;
+import io.varve.protocol.v1.Resolve;
 import io.varve.protocol.v1.Response;
+import io.varve.protocol.v1.RunStart;
 import io.varve.testkit.MessageFault;
 import java.time.Duration;
 import java.util.List;
@@ -237,6 +240,63 @@ class FinalOutcomeTest extends ScenarioTestBase {
     }
 
     @Test
+    void supersededCommitDoesNotHideEarlierAttemptWithoutKey() {
+        Transaction transaction = await(database.beginTransactionAsync());
+        await(transaction.stageBlockAsync(TABLE, encodeText("a")));
+        abandonDelayedCommit(transaction.newCommit());
+        runSeconds(6);
+        Cancellable fault = dropMessages(this::isCommitFromWorker);
+        CompletableFuture<CommitResult> call =
+                transaction.newCommit().idempotencyKey(KEY).commitAsync();
+        runSeconds(1);
+        assertCancelled(connectWorker("supervisor").resolveAsync(JOB));
+        fault.cancel();
+
+        assertThat(assertThrows(UncertainOutcomeException.class, () -> await(call))
+                        .getCode())
+                .isEqualTo(FailureCode.SUPERSEDED);
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void supersededRunOfAnotherJobDoesNotHideCommit() {
+        Job other = database.newJob(KEY, null);
+        assertCancelled(database.resolveAsync(JOB));
+        Job job = database.newJob(null, null);
+
+        assertThrows(
+                UncertainOutcomeException.class,
+                () -> await(job.runStepsAsync(() -> newCommit(job.getDatabase(), "a")
+                        .commitAsync()
+                        .thenCompose(
+                                unused -> newCommit(other.getDatabase(), "b").commitAsync()))));
+        assertThat(readTable()).containsExactly("a");
+    }
+
+    @Test
+    void exemptionOfItsOwnerRevivesNoSupersededCommit() {
+        Transaction transaction = await(database.beginTransactionAsync());
+        Request.Builder resolve = Request.newBuilder().setIdempotencyKey(KEY).setResolve(Resolve.getDefaultInstance());
+        long fencePosition = await(sendRequest(resolve)).getOutcome().getLogPosition();
+        Request.Builder commit = Request.newBuilder()
+                .setRequestId(generateId().toString())
+                .setIdempotencyKey(KEY)
+                .setLogPosition(fencePosition)
+                .setRunStart(RunStart.getDefaultInstance());
+        commit.getCommitBuilder().addChangesBuilder().setTable(TABLE);
+        commit.getCommitBuilder()
+                .getTransactionBuilder()
+                .setId(transaction.getId())
+                .setOwner(transaction.getOwner());
+        assertThat(await(sendRequest(commit)).getFailure().getCode()).isEqualTo(FailureCode.SUPERSEDED);
+
+        resolve.setLogPosition(fencePosition).getResolveBuilder().setExemptOwner(transaction.getOwner());
+        await(sendRequest(resolve));
+
+        assertThat(await(sendRequest(commit)).getFailure().getCode()).isEqualTo(FailureCode.TRANSACTION_FENCED);
+    }
+
+    @Test
     void illegalArgumentUnderSavedIdIsUncertain() {
         RequestId id = generateId();
         abandonDelayedCommit(newCommit(database, "a").requestId(id));
@@ -305,8 +365,7 @@ class FinalOutcomeTest extends ScenarioTestBase {
     }
 
     private void assertSuperseded(CompletableFuture<CommitResult> call) {
-        assertThat(assertThrows(UncertainOutcomeException.class, () -> await(call))
-                        .getCode())
+        assertThat(assertThrows(SupersededException.class, () -> await(call)).getCode())
                 .isEqualTo(FailureCode.SUPERSEDED);
         assertCancelled(database.getOutcomeAsync(JOB));
     }

@@ -13,6 +13,7 @@ import io.varve.client.Outcome;
 import io.varve.client.RejectedException;
 import io.varve.client.RequestIdentity;
 import io.varve.client.Savepoint;
+import io.varve.client.SupersededException;
 import io.varve.client.Transaction;
 import io.varve.client.TransactionOptions;
 import io.varve.client.UncertainOutcomeException;
@@ -84,8 +85,8 @@ class JobOutcomeTest extends ScenarioTestBase {
     void resolveOfKeyStopsOpenTransactionButNotNewRun() {
         Transaction paused = beginKeyed(database, "a");
         assertThat(resolveState(JOB)).isEqualTo(Outcome.State.CANCELLED);
-        awaitUncertain(paused.commitAsync());
-        awaitUncertain(paused.commitAsync());
+        assertSuperseded(paused.commitAsync());
+        assertSuperseded(paused.commitAsync());
         assertThat(readTable()).isEmpty();
         await(beginKeyed(database, "b").commitAsync());
         assertThat(readTable()).containsExactly("b");
@@ -106,7 +107,7 @@ class JobOutcomeTest extends ScenarioTestBase {
         Transaction transaction = beginKeyed(shortTimeoutDatabase, "a");
         resolveState(JOB);
         failAndRollBackBatch(transaction);
-        awaitUncertain(transaction.commitAsync());
+        assertSuperseded(transaction.commitAsync());
         assertThat(readTable()).isEmpty();
     }
 
@@ -160,7 +161,7 @@ class JobOutcomeTest extends ScenarioTestBase {
         assertThat(creation.state()).isEqualTo(Outcome.State.CANCELLED);
         assertThat(creation.refusal()).containsInstanceOf(NotFoundException.class);
         await(client.createDatabaseAsync("missing"));
-        awaitUncertain(delayed);
+        assertSuperseded(delayed);
         assertThat(await(missing.getSnapshotAsync()).getVersion()).isZero();
     }
 
@@ -190,8 +191,12 @@ class JobOutcomeTest extends ScenarioTestBase {
                 newCommit(database, "a").idempotencyKey("job").commitAsync();
         assertThat(await(database.resolveAsync(JOB)).state()).isEqualTo(Outcome.State.CANCELLED);
         fault.cancel();
-        awaitUncertain(call);
+        assertSuperseded(call);
         assertThat(readTable()).isEmpty();
+    }
+
+    private void assertSuperseded(CompletableFuture<?> call) {
+        assertThrows(SupersededException.class, () -> await(call));
     }
 
     private Transaction beginKeyed(Database target, String content) {

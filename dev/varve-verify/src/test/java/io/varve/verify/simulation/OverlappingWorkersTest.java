@@ -4,45 +4,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.client.Database;
 import io.varve.client.RequestIdentity;
+import io.varve.client.SupersededException;
 import io.varve.client.Transaction;
 import io.varve.client.TransactionOptions;
 import io.varve.client.UncertainOutcomeException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two workers run one job, and each run begins before the previous one commits. */
 class OverlappingWorkersTest extends ScenarioTestBase {
     private static final TransactionOptions KEYED = TransactionOptions.DEFAULT.withIdempotencyKey("job");
 
+    /** Each worker handles every outcome as its exception prescribes. A resolve would stop the other worker's run. */
     @Test
-    void jobCommitsIfSupersededRunsAreOnlyRepeated() {
-        assertThat(runWorkers(/* resolves= */ false)).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail("Each resolve is final, so it stops the other worker's run")
-    void jobCommitsIfSupersededRunsAreResolved() {
-        assertThat(runWorkers(/* resolves= */ true)).isTrue();
-    }
-
-    /** Returns whether one of twenty runs commits, after a resolve has stopped the first. */
-    private boolean runWorkers(boolean resolves) {
+    void jobCommitsIfWorkersResolveOnlyUncertainOutcomes() {
         List<Database> workers = List.of(connectWorker("other"), database);
-        Transaction current = await(database.beginTransactionAsync(KEYED));
+        Transaction current = beginRun(database);
         await(database.resolveAsync(RequestIdentity.ofIdempotencyKey("job")));
+        int supersededCount = 0;
         for (int index = 0; index < 20; index++) {
-            Transaction next = await(workers.get(index % 2).beginTransactionAsync(KEYED));
+            Transaction next = beginRun(workers.get(index % 2));
             try {
                 await(current.commitAsync());
-                return true;
+                break;
+            } catch (SupersededException e) {
+                supersededCount++;
             } catch (UncertainOutcomeException e) {
-                if (resolves) {
-                    await(workers.get(1 - index % 2).resolveAsync(e.request()));
-                }
+                await(workers.get(1 - index % 2).resolveAsync(e.request()));
             }
             current = next;
         }
-        return false;
+
+        assertThat(supersededCount).isOne();
+        assertThat(readTable()).containsExactly("result");
+    }
+
+    private Transaction beginRun(Database target) {
+        Transaction transaction = await(target.beginTransactionAsync(KEYED));
+        await(transaction.stageBlockAsync(TABLE, encodeText("result")));
+        return transaction;
     }
 }

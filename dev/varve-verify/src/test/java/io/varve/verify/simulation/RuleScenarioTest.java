@@ -9,6 +9,7 @@ import io.varve.client.Erasure;
 import io.varve.client.ExpiryRule;
 import io.varve.client.Job;
 import io.varve.client.Snapshot;
+import io.varve.client.SupersededException;
 import io.varve.client.Transaction;
 import io.varve.client.UncertainOutcomeException;
 import io.varve.client.VersionConflictException;
@@ -313,10 +314,7 @@ final class RuleScenarioTest extends ScenarioTestBase {
         waitUntil(() -> !leader.isAlive());
         messageFaults.clear();
 
-        assertThatThrownBy(() -> await(commit))
-                .isInstanceOfSatisfying(
-                        UncertainOutcomeException.class,
-                        error -> assertThat(error.getCode()).isEqualTo(FailureCode.SUPERSEDED));
+        assertThatThrownBy(() -> await(commit)).isInstanceOf(SupersededException.class);
         assertThat(readTable()).isEmpty();
         await(newCommit(database, "a").idempotencyKey("job").commitAsync());
         assertThat(readTable()).containsExactly("a");

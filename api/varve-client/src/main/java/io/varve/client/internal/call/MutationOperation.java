@@ -151,6 +151,7 @@ public final class MutationOperation implements Operation, Waiter {
             case RETRYABLE_CONFLICT ->
                 complete(Failures.newResponse(
                         lastResponse.getFailure().toBuilder().setLogPosition(request.getLogPosition())));
+            case SUPERSEDED -> complete(OutcomeClassifier.reportSuperseded(lastResponse.getFailure()));
             case UNRESOLVED -> resolveIdentity(lastResponse, attempts, RetryLoop::start);
             case SHED -> resolveIdentity(lastResponse, attempts, operations::startShedResolve);
             case UNCERTAIN -> complete(OutcomeClassifier.reportUncertain(lastResponse.getFailure()));

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.varve.client.internal.outcome.OutcomeClassifier;
 import io.varve.protocol.Failures;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.FailureCode;
@@ -47,9 +48,10 @@ public final class StartingRuns {
         synchronized (this) {
             reads = positionReads.removeAll(new JobName(database, idempotencyKey));
         }
-        reads.forEach(read -> read.complete(Failures.newResponse(
-                FailureCode.SUPERSEDED,
-                "Idempotency key '" + idempotencyKey + "' was resolved while this run waited for the cluster")));
+        String message = "Idempotency key '" + idempotencyKey
+                + "' was resolved while this run waited for the cluster. This run has no effect. Run the job again";
+        reads.forEach(read -> read.complete(OutcomeClassifier.reportSuperseded(
+                Failures.newFailure(FailureCode.SUPERSEDED, message).build())));
     }
 
     /** Remembers the fence that {@code response} reports for the key of {@code request}, if there is one. */

@@ -22,6 +22,8 @@ public final class OutcomeClassifier {
         SHED,
         /** The job of the request commits again, or resolves its identity before it fails. */
         RETRYABLE_CONFLICT,
+        /** No attempt of this call had or will have an effect, but a later run of its job may. */
+        SUPERSEDED,
         IDENTITY_REUSED,
         UNCERTAIN
     }
@@ -50,6 +52,11 @@ public final class OutcomeClassifier {
         Failure failure = response.getFailure();
         if (Failures.isUnrecordedConflict(failure)) {
             return Verdict.RETRYABLE_CONFLICT;
+        }
+        // R10: the key had no commit at this answer, and its fence only advances, so it stops every other copy of the
+        // request too.
+        if (failure.getCode() == FailureCode.SUPERSEDED) {
+            return Verdict.SUPERSEDED;
         }
         boolean hasKey = !request.getIdempotencyKey().isEmpty();
         // An earlier process may have sent the caller's id or key.
@@ -166,6 +173,16 @@ public final class OutcomeClassifier {
     /** Reports the {@code failure} of a read that precedes the first attempt of a mutation. */
     public static Response reportUnsent(Failure failure) {
         return Failures.newResponse(reclassifyFailure(failure, OutcomeClass.NOT_ADMITTED));
+    }
+
+    /** Reports a {@code SUPERSEDED} that holds for every attempt so far. {@link #reportUncertain} withdraws that claim. */
+    public static Response reportSuperseded(Failure failure) {
+        return Failures.newResponse(reclassifyFailure(failure, OutcomeClass.NOT_ADMITTED));
+    }
+
+    /** Returns whether {@link #reportSuperseded} made {@code failure}. */
+    public static boolean isSuperseded(Failure failure) {
+        return failure.getCode() == FailureCode.SUPERSEDED && failure.getOutcomeClass() == OutcomeClass.NOT_ADMITTED;
     }
 
     static Response reportRefused(Failure failure) {

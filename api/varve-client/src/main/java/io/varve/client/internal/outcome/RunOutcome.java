@@ -87,11 +87,12 @@ public final class RunOutcome {
 
     /** Returns false only with proof that no run that has begun so far had an effect or will have one. */
     public synchronized boolean mayHaveEffect() {
-        return commit != null
-                || pendingAttemptCount > 0
-                || hasUncertainAttempt
-                || hasUnrecordedAttempt
-                || (isRepeatable() && !isFenced);
+        return commit != null || mayHaveOwnEffect() || (isRepeatable() && !isFenced);
+    }
+
+    /** Returns false only with proof that no attempt of this run had an effect or will have one. */
+    public synchronized boolean mayHaveOwnEffect() {
+        return hasSuccessfulAttempt || pendingAttemptCount > 0 || hasUncertainAttempt || hasUnrecordedAttempt;
     }
 
     public synchronized void recordLookup(Response lookup) {
@@ -118,6 +119,10 @@ public final class RunOutcome {
         } else if (Failures.isUnrecordedConflict(failure)) {
             hasUnrecordedAttempt = true;
             hasLookup |= isRepeatable();
+        } else if (OutcomeClassifier.isSuperseded(failure)) {
+            // With the job's key, the earlier attempts have the same log position.
+            hasUnrecordedAttempt &= !(hasKey && attempt.coversEarlierAttempts(failure));
+            return coverSupersededStep(response);
         } else {
             switch (failure.getOutcomeClass()) {
                 case UNCERTAIN, UNRECOGNIZED -> hasUncertainAttempt = true;
@@ -158,7 +163,7 @@ public final class RunOutcome {
         if (isReplacedOwner(response, owner)) {
             return OutcomeClassifier.reportUncertain(response.getFailure());
         }
-        return statesOutcome(response) ? response : coverUncertainAttempt(response);
+        return statesOutcome(response) ? coverSupersededStep(response) : coverUncertainAttempt(response);
     }
 
     /** Returns what {@code failure} means for all runs, given the response to the planned resolve. */
@@ -207,7 +212,15 @@ public final class RunOutcome {
     private static boolean statesOutcome(Response response) {
         return !response.hasFailure()
                 || response.getFailure().getOutcomeClass() == OutcomeClass.IDENTITY_REUSED
-                || response.getFailure().getCode() == FailureCode.SUPERSEDED;
+                || response.getFailure().getCode() == FailureCode.SUPERSEDED
+                || response.getFailure().getCode() == FailureCode.REQUEST_ID_IN_USE;
+    }
+
+    /** A fence that stops one request says nothing about an earlier attempt with another key or position. */
+    private Response coverSupersededStep(Response response) {
+        return OutcomeClassifier.isSuperseded(response.getFailure()) && mayHaveOwnEffect()
+                ? OutcomeClassifier.reportUncertain(response.getFailure())
+                : response;
     }
 
     /** A plain error would hide that an earlier attempt may have succeeded. */
