@@ -94,14 +94,12 @@ class TableChange(_message.Message):
     def __init__(self, table: _Optional[str] = ..., added_blocks: _Optional[_Iterable[_Union[NewBlock, _Mapping]]] = ..., removed_block_ids: _Optional[_Iterable[int]] = ..., metadata: _Optional[bytes] = ..., expected_metadata: _Optional[bytes] = ..., truncate: bool = ..., drop: bool = ..., metadata_required: bool = ..., insertion: _Optional[_Union[_insertion_pb2.Insertion, _Mapping]] = ..., no_insertion: _Optional[_Union[_insertion_pb2.NoInsertion, _Mapping]] = ..., staged_block_count: _Optional[int] = ..., staged_digest: _Optional[bytes] = ..., staged_metadata_digest: _Optional[int] = ..., format_check: _Optional[_Union[FormatCheck, _Mapping]] = ...) -> None: ...
 
 class FormatCheck(_message.Message):
-    __slots__ = ("column_hashes", "requires_new_table", "changes_names")
+    __slots__ = ("column_hashes", "requires_new_table")
     COLUMN_HASHES_FIELD_NUMBER: _ClassVar[int]
     REQUIRES_NEW_TABLE_FIELD_NUMBER: _ClassVar[int]
-    CHANGES_NAMES_FIELD_NUMBER: _ClassVar[int]
     column_hashes: _containers.RepeatedScalarFieldContainer[int]
     requires_new_table: bool
-    changes_names: bool
-    def __init__(self, column_hashes: _Optional[_Iterable[int]] = ..., requires_new_table: bool = ..., changes_names: bool = ...) -> None: ...
+    def __init__(self, column_hashes: _Optional[_Iterable[int]] = ..., requires_new_table: bool = ...) -> None: ...
 
 class NewBlock(_message.Message):
     __slots__ = ("data", "content_hash", "uncompressed_size", "metadata", "uncompressed_data", "verified", "head")
@@ -176,7 +174,3 @@ class LogStatus(_message.Message):
     upload_generation: int
     shard_time_us: int
     def __init__(self, log_position: _Optional[int] = ..., upload_generation: _Optional[int] = ..., shard_time_us: _Optional[int] = ...) -> None: ...
-
-class EpochClock(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...

@@ -26,7 +26,7 @@ from varve.v1 import commit_pb2 as varve_dot_v1_dot_commit__pb2
 from varve.v1 import policy_pb2 as varve_dot_v1_dot_policy__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/read.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\x1a\x15varve/v1/policy.proto\"m\n\x0bGetSnapshot\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x17\n\ras_of_time_ms\x18\x02 \x01(\x03H\x00\x12\r\n\x03tag\x18\x03 \x01(\tH\x00\x12\x17\n\x0c\x61s_of_age_ms\x18\xd2\x01 \x01(\rH\x00\x42\n\n\x08selector\"\xaa\x01\n\x12SnapshotDescriptor\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x14\n\x0b\x61ge_time_ms\x18\x8e\x02 \x01(\x03\x12+\n\x0cname_changes\x18\xca\x02 \x03(\x0b\x32\x14.varve.v1.NameChange\x12\x18\n\x0frestore_version\x18\xcb\x02 \x01(\x04\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04\".\n\nNameChange\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0f\n\x07time_ms\x18\x02 \x01(\x03\"A\n\nListTables\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x61\x66ter_table\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\"H\n\tTablePage\x12)\n\x06tables\x18\x01 \x03(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"1\n\x0fTableDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08metadata\x18\x02 \x01(\x0c\"S\n\nListBlocks\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x16\n\x0e\x61\x66ter_block_id\x18\x03 \x01(\x04\x12\r\n\x05limit\x18\x04 \x01(\r\"\x8d\x01\n\tBlockPage\x12)\n\x06\x62locks\x18\x01 \x03(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x12(\n\x05table\x18\x03 \x01(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x19\n\x10table_generation\x18\x96\x01 \x01(\x0c\"\xb1\x01\n\x0f\x42lockDescriptor\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x15\n\radded_version\x18\x02 \x01(\x04\x12\x14\n\x0c\x63ontent_hash\x18\x03 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x04 \x01(\r\x12\x13\n\x0bstored_size\x18\x05 \x01(\r\x12\x10\n\x08metadata\x18\x06 \x01(\x0c\x12#\n\x04head\x18\x07 \x01(\x0b\x32\x15.varve.v1.StoredRange\"\x97\x01\n\tReadBlock\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x17\n\x0fmax_stored_size\x18\x04 \x01(\r\x12\x18\n\x10\x61\x63\x63\x65pts_sections\x18\x05 \x01(\x08\x12%\n\x06ranges\x18\x06 \x03(\x0b\x32\x15.varve.v1.StoredRange\"F\n\x0c\x42lockContent\x12(\n\x05\x62lock\x18\x01 \x01(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\"q\n\x0bListHistory\x12\x13\n\x0bmin_version\x18\x01 \x01(\x04\x12\x18\n\x0bmax_version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x14\n\x0coldest_first\x18\x04 \x01(\x08\x42\x0e\n\x0c_max_version\"F\n\x0bHistoryPage\x12%\n\tmanifests\x18\x01 \x03(\x0b\x32\x12.varve.v1.Manifest\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"\xfd\x01\n\x08Manifest\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x03 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x12\x0f\n\x07message\x18\x05 \x01(\t\x12$\n\x06tables\x18\x06 \x03(\x0b\x32\x14.varve.v1.TableDelta\x12\x14\n\x0clog_position\x18\x07 \x01(\x04\x12\x1d\n\x10restored_version\x18\x08 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\x12max_commit_time_ms\x18\t \x01(\x03\x42\x13\n\x11_restored_version\"\xd6\x01\n\nTableDelta\x12\r\n\x05table\x18\x01 \x01(\t\x12\x16\n\x0e\x66irst_block_id\x18\x02 \x01(\x04\x12\x19\n\x11\x61\x64\x64\x65\x64_block_count\x18\x03 \x01(\r\x12\x19\n\x11removed_block_ids\x18\x04 \x03(\x04\x12\x0f\n\x07\x63reated\x18\x05 \x01(\x08\x12\x11\n\ttruncated\x18\x06 \x01(\x08\x12\x0f\n\x07\x64ropped\x18\x07 \x01(\x08\x12\x18\n\x10metadata_changed\x18\x08 \x01(\x08\x12\x1c\n\x14inserted_block_count\x18\t \x01(\r\"\xae\x01\n\rListDatabases\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x16\n\x0e\x61\x66ter_database\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x12\n\nwith_usage\x18\x04 \x01(\x08\x12\x1b\n\x13only_auto_compacted\x18\x05 \x01(\x08\x12\x0e\n\x06prefix\x18\x06 \x01(\t\x12&\n\x05scope\x18\x07 \x01(\x0b\x32\x17.varve.v1.DatabaseScope\"0\n\rDatabaseScope\x12\r\n\x05names\x18\x01 \x03(\t\x12\x10\n\x08prefixes\x18\x02 \x03(\t\"Q\n\x0c\x44\x61tabasePage\x12/\n\tdatabases\x18\x01 \x03(\x0b\x32\x1c.varve.v1.DatabaseDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"u\n\x12\x44\x61tabaseDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x03 \x01(\x03\x12(\n\x05usage\x18\x04 \x01(\x0b\x32\x19.varve.v1.UsageDescriptorB#\n\x14io.varve.protocol.v1B\tReadProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13varve/v1/read.proto\x12\x08varve.v1\x1a\x15varve/v1/commit.proto\x1a\x15varve/v1/policy.proto\"m\n\x0bGetSnapshot\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x17\n\ras_of_time_ms\x18\x02 \x01(\x03H\x00\x12\r\n\x03tag\x18\x03 \x01(\tH\x00\x12\x17\n\x0c\x61s_of_age_ms\x18\xd2\x01 \x01(\rH\x00\x42\n\n\x08selector\"\x85\x01\n\x12SnapshotDescriptor\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x14\n\x0b\x61ge_time_ms\x18\x8e\x02 \x01(\x03\x12\x18\n\x0frestore_version\x18\xcb\x02 \x01(\x04\x12\x0e\n\x06tag_id\x18\x37 \x01(\x04J\x06\x08\xca\x02\x10\xcb\x02\"A\n\nListTables\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x61\x66ter_table\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\"H\n\tTablePage\x12)\n\x06tables\x18\x01 \x03(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"1\n\x0fTableDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08metadata\x18\x02 \x01(\x0c\"S\n\nListBlocks\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x16\n\x0e\x61\x66ter_block_id\x18\x03 \x01(\x04\x12\r\n\x05limit\x18\x04 \x01(\r\"\x8d\x01\n\tBlockPage\x12)\n\x06\x62locks\x18\x01 \x03(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x12(\n\x05table\x18\x03 \x01(\x0b\x32\x19.varve.v1.TableDescriptor\x12\x19\n\x10table_generation\x18\x96\x01 \x01(\x0c\"\xb1\x01\n\x0f\x42lockDescriptor\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x15\n\radded_version\x18\x02 \x01(\x04\x12\x14\n\x0c\x63ontent_hash\x18\x03 \x01(\x0c\x12\x19\n\x11uncompressed_size\x18\x04 \x01(\r\x12\x13\n\x0bstored_size\x18\x05 \x01(\r\x12\x10\n\x08metadata\x18\x06 \x01(\x0c\x12#\n\x04head\x18\x07 \x01(\x0b\x32\x15.varve.v1.StoredRange\"\x97\x01\n\tReadBlock\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05table\x18\x02 \x01(\t\x12\x10\n\x08\x62lock_id\x18\x03 \x01(\x04\x12\x17\n\x0fmax_stored_size\x18\x04 \x01(\r\x12\x18\n\x10\x61\x63\x63\x65pts_sections\x18\x05 \x01(\x08\x12%\n\x06ranges\x18\x06 \x03(\x0b\x32\x15.varve.v1.StoredRange\"F\n\x0c\x42lockContent\x12(\n\x05\x62lock\x18\x01 \x01(\x0b\x32\x19.varve.v1.BlockDescriptor\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\"q\n\x0bListHistory\x12\x13\n\x0bmin_version\x18\x01 \x01(\x04\x12\x18\n\x0bmax_version\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x14\n\x0coldest_first\x18\x04 \x01(\x08\x42\x0e\n\x0c_max_version\"F\n\x0bHistoryPage\x12%\n\tmanifests\x18\x01 \x03(\x0b\x32\x12.varve.v1.Manifest\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"\xfd\x01\n\x08Manifest\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x03 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x12\x0f\n\x07message\x18\x05 \x01(\t\x12$\n\x06tables\x18\x06 \x03(\x0b\x32\x14.varve.v1.TableDelta\x12\x14\n\x0clog_position\x18\x07 \x01(\x04\x12\x1d\n\x10restored_version\x18\x08 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\x12max_commit_time_ms\x18\t \x01(\x03\x42\x13\n\x11_restored_version\"\xd6\x01\n\nTableDelta\x12\r\n\x05table\x18\x01 \x01(\t\x12\x16\n\x0e\x66irst_block_id\x18\x02 \x01(\x04\x12\x19\n\x11\x61\x64\x64\x65\x64_block_count\x18\x03 \x01(\r\x12\x19\n\x11removed_block_ids\x18\x04 \x03(\x04\x12\x0f\n\x07\x63reated\x18\x05 \x01(\x08\x12\x11\n\ttruncated\x18\x06 \x01(\x08\x12\x0f\n\x07\x64ropped\x18\x07 \x01(\x08\x12\x18\n\x10metadata_changed\x18\x08 \x01(\x08\x12\x1c\n\x14inserted_block_count\x18\t \x01(\r\"\xae\x01\n\rListDatabases\x12\r\n\x05shard\x18\x01 \x01(\r\x12\x16\n\x0e\x61\x66ter_database\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x12\n\nwith_usage\x18\x04 \x01(\x08\x12\x1b\n\x13only_auto_compacted\x18\x05 \x01(\x08\x12\x0e\n\x06prefix\x18\x06 \x01(\t\x12&\n\x05scope\x18\x07 \x01(\x0b\x32\x17.varve.v1.DatabaseScope\"0\n\rDatabaseScope\x12\r\n\x05names\x18\x01 \x03(\t\x12\x10\n\x08prefixes\x18\x02 \x03(\t\"Q\n\x0c\x44\x61tabasePage\x12/\n\tdatabases\x18\x01 \x03(\x0b\x32\x1c.varve.v1.DatabaseDescriptor\x12\x10\n\x08has_more\x18\x02 \x01(\x08\"u\n\x12\x44\x61tabaseDescriptor\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x16\n\x0e\x63ommit_time_ms\x18\x03 \x01(\x03\x12(\n\x05usage\x18\x04 \x01(\x0b\x32\x19.varve.v1.UsageDescriptorB#\n\x14io.varve.protocol.v1B\tReadProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,39 +37,37 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETSNAPSHOT']._serialized_start=79
   _globals['_GETSNAPSHOT']._serialized_end=188
   _globals['_SNAPSHOTDESCRIPTOR']._serialized_start=191
-  _globals['_SNAPSHOTDESCRIPTOR']._serialized_end=361
-  _globals['_NAMECHANGE']._serialized_start=363
-  _globals['_NAMECHANGE']._serialized_end=409
-  _globals['_LISTTABLES']._serialized_start=411
-  _globals['_LISTTABLES']._serialized_end=476
-  _globals['_TABLEPAGE']._serialized_start=478
-  _globals['_TABLEPAGE']._serialized_end=550
-  _globals['_TABLEDESCRIPTOR']._serialized_start=552
-  _globals['_TABLEDESCRIPTOR']._serialized_end=601
-  _globals['_LISTBLOCKS']._serialized_start=603
-  _globals['_LISTBLOCKS']._serialized_end=686
-  _globals['_BLOCKPAGE']._serialized_start=689
-  _globals['_BLOCKPAGE']._serialized_end=830
-  _globals['_BLOCKDESCRIPTOR']._serialized_start=833
-  _globals['_BLOCKDESCRIPTOR']._serialized_end=1010
-  _globals['_READBLOCK']._serialized_start=1013
-  _globals['_READBLOCK']._serialized_end=1164
-  _globals['_BLOCKCONTENT']._serialized_start=1166
-  _globals['_BLOCKCONTENT']._serialized_end=1236
-  _globals['_LISTHISTORY']._serialized_start=1238
-  _globals['_LISTHISTORY']._serialized_end=1351
-  _globals['_HISTORYPAGE']._serialized_start=1353
-  _globals['_HISTORYPAGE']._serialized_end=1423
-  _globals['_MANIFEST']._serialized_start=1426
-  _globals['_MANIFEST']._serialized_end=1679
-  _globals['_TABLEDELTA']._serialized_start=1682
-  _globals['_TABLEDELTA']._serialized_end=1896
-  _globals['_LISTDATABASES']._serialized_start=1899
-  _globals['_LISTDATABASES']._serialized_end=2073
-  _globals['_DATABASESCOPE']._serialized_start=2075
-  _globals['_DATABASESCOPE']._serialized_end=2123
-  _globals['_DATABASEPAGE']._serialized_start=2125
-  _globals['_DATABASEPAGE']._serialized_end=2206
-  _globals['_DATABASEDESCRIPTOR']._serialized_start=2208
-  _globals['_DATABASEDESCRIPTOR']._serialized_end=2325
+  _globals['_SNAPSHOTDESCRIPTOR']._serialized_end=324
+  _globals['_LISTTABLES']._serialized_start=326
+  _globals['_LISTTABLES']._serialized_end=391
+  _globals['_TABLEPAGE']._serialized_start=393
+  _globals['_TABLEPAGE']._serialized_end=465
+  _globals['_TABLEDESCRIPTOR']._serialized_start=467
+  _globals['_TABLEDESCRIPTOR']._serialized_end=516
+  _globals['_LISTBLOCKS']._serialized_start=518
+  _globals['_LISTBLOCKS']._serialized_end=601
+  _globals['_BLOCKPAGE']._serialized_start=604
+  _globals['_BLOCKPAGE']._serialized_end=745
+  _globals['_BLOCKDESCRIPTOR']._serialized_start=748
+  _globals['_BLOCKDESCRIPTOR']._serialized_end=925
+  _globals['_READBLOCK']._serialized_start=928
+  _globals['_READBLOCK']._serialized_end=1079
+  _globals['_BLOCKCONTENT']._serialized_start=1081
+  _globals['_BLOCKCONTENT']._serialized_end=1151
+  _globals['_LISTHISTORY']._serialized_start=1153
+  _globals['_LISTHISTORY']._serialized_end=1266
+  _globals['_HISTORYPAGE']._serialized_start=1268
+  _globals['_HISTORYPAGE']._serialized_end=1338
+  _globals['_MANIFEST']._serialized_start=1341
+  _globals['_MANIFEST']._serialized_end=1594
+  _globals['_TABLEDELTA']._serialized_start=1597
+  _globals['_TABLEDELTA']._serialized_end=1811
+  _globals['_LISTDATABASES']._serialized_start=1814
+  _globals['_LISTDATABASES']._serialized_end=1988
+  _globals['_DATABASESCOPE']._serialized_start=1990
+  _globals['_DATABASESCOPE']._serialized_end=2038
+  _globals['_DATABASEPAGE']._serialized_start=2040
+  _globals['_DATABASEPAGE']._serialized_end=2121
+  _globals['_DATABASEDESCRIPTOR']._serialized_start=2123
+  _globals['_DATABASEDESCRIPTOR']._serialized_end=2240
 # @@protoc_insertion_point(module_scope)

@@ -57,8 +57,6 @@ final class Epoch implements StateMachine, LogWriter.Listener {
 
     private final EpochId id;
     private final EpochHistory history;
-    private final long startPosition;
-    private final long startMicros;
     private final ShardLog log;
     private final Index index;
     private final LogWriter writer;
@@ -104,8 +102,6 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         this.packer = new Packer(shardLog, writer, index, start.blocks());
         this.clock = new ShardClock(log.store().getEnvironment(), saved.time(), writer::getOldestWriteNanos);
         this.wallClock = new WallClock(log.store().getEnvironment(), log.store().getStoreClock());
-        this.startMicros = clock.getUptimeMicros();
-        this.startPosition = start.position();
         WallTime startTime = wallClock.readTime(OptionalLong.empty());
         this.durability = new DurabilityRecorder(start, saved, startTime.getMaxMillis());
         this.readLease = new ReadLease(log.store().getEnvironment(), ReadLease.LEADER_DURATION_NANOS);
@@ -164,11 +160,7 @@ final class Epoch implements StateMachine, LogWriter.Listener {
         long timeMillis = clock.getTimeMillis();
         WallTime now = wallClock.readTime(clientTimeMillis);
         return new Query(
-                view,
-                timeMillis,
-                new Query.LeaderTime(now, clock.getUptimeMicros(), startPosition, startMicros),
-                resumeKey,
-                log.store().getZoneOwnership().findAdoptionToSweep());
+                view, timeMillis, now, resumeKey, log.store().getZoneOwnership().findAdoptionToSweep());
     }
 
     /** Returns whether no successor can have removed a version yet (R34), and renews the lease for the next reads. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Query {
     private final IndexView view;
     private final long leaderTimeMillis;
-    private final @Nullable LeaderTime leaderTime;
+    private final @Nullable WallTime wallTime;
     private final byte @Nullable [] resumeKey;
     private final OptionalLong adoptionToSweep;
     private byte @Nullable [] nextKey;
@@ -17,22 +17,15 @@ public final class Query {
     private boolean requiresLatest;
     private boolean readsVersion;
 
-    /**
-     * The clocks of a leader. Its shard times are those of {@link Decision#getLeaderUptimeMicros}.
-     *
-     * @param startPosition the log position at which its epoch began, at the shard time {@code startMicros}
-     */
-    public record LeaderTime(WallTime wallTime, long nowMicros, long startPosition, long startMicros) {}
-
     /** {@code resumeKey} is the {@link #getNextKey} of the previous turn of the same request, or null in its first turn. */
     public Query(
             IndexView view,
             long leaderTimeMillis,
-            @Nullable LeaderTime leaderTime,
+            @Nullable WallTime wallTime,
             byte @Nullable [] resumeKey,
             OptionalLong adoptionToSweep) {
         this.adoptionToSweep = adoptionToSweep;
-        this.leaderTime = leaderTime;
+        this.wallTime = wallTime;
         this.resumeKey = resumeKey;
         this.view = view;
         this.leaderTimeMillis = leaderTimeMillis;
@@ -45,21 +38,7 @@ public final class Query {
 
     /** Returns the leader's time of day, or null without a leader. */
     public @Nullable WallTime getWallTime() {
-        return leaderTime == null ? null : leaderTime.wallTime();
-    }
-
-    /**
-     * Returns the time of a decision: the leader's time of day minus its age. The shard clock omits the time between leaders, so
-     * a decision of an earlier one keeps its {@code recordedMillis}, up to the start of this epoch.
-     */
-    public long computeDecisionTimeMillis(long logPosition, long shardTimeMicros, long recordedMillis) {
-        if (leaderTime == null) {
-            return recordedMillis;
-        }
-        boolean isOwn = logPosition > leaderTime.startPosition();
-        long ageMicros = leaderTime.nowMicros() - (isOwn ? shardTimeMicros : leaderTime.startMicros());
-        long timeMillis = leaderTime.wallTime().millis() + Math.floorDiv(-ageMicros, 1000);
-        return isOwn ? timeMillis : Math.min(recordedMillis, timeMillis);
+        return wallTime;
     }
 
     /** Returns whether the shard may still have objects that a copy left before the store's last adoption or fork (R43). */
