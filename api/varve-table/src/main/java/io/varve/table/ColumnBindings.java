@@ -78,7 +78,7 @@ final class ColumnBindings {
     }
 
     synchronized boolean areBound(List<Column> columns) {
-        return columns.stream().map(Column::name).allMatch(bindings::containsKey);
+        return bindings.keySet().containsAll(columns.stream().map(Column::name).toList());
     }
 
     /** A table never forgets a stored name, except by a restore. One that lacks the id has replaced the table of {@code binding}. */

@@ -7,6 +7,7 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.NodeRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,8 +35,7 @@ final class RunningNodes {
                             () -> delay.complete(null));
             return delay.thenCompose(ignored -> readRecords(store))
                     .thenApply(later -> later.keySet().stream()
-                            .filter(id -> !later.getOrDefault(id, NodeRecord.getDefaultInstance())
-                                    .equals(earlier.get(id)))
+                            .filter(id -> !Objects.equals(later.get(id), earlier.get(id)))
                             .collect(Collectors.toSet()));
         });
     }

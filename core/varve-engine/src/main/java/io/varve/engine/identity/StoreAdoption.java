@@ -34,6 +34,8 @@ import java.util.stream.Stream;
  */
 public final class StoreAdoption {
     /**
+     * The result of an adoption.
+     *
      * @param retiredUris the old stores, on which no node starts any more
      * @param unreachableUris the old stores and the zones that did not answer
      */
