@@ -21,3 +21,53 @@ copies in a loop did not reproduce it. With `async_threads=0`, a breakpoint show
 `FutureReturnValueIgnored` stays off. It flags 170 statements of the main sources. About 100 are last callbacks such as `whenComplete`, and
 most others are Netty's closes and timers, or tasks that are started on purpose. Assigning each to an unused variable would hide the same
 exceptions as today. It becomes useful once last callbacks go through one helper that reports their exceptions.
+
+## From 35 minutes to about 10
+
+By release 0.4.0 a run took 35 minutes, and the one timeout that all stages shared had once refused a correct change. The figures below
+are CPU seconds, measured on 4 to 8 cores of a busy machine. Every duration for 32 cores is an estimate.
+
+| Stage | CPU seconds | What bounds its duration |
+|---|---|---|
+| The server's load tests in virtual time | 2,180 | `ManySeedsTest` needs 680 s and `StabilityTest` 660 s, but no single test more than 80 s |
+| `verify` | 1,300 | The chain engine, server, verify, cli, tools. It took 666 s on the busy machine |
+| `release` | 770 | Three builds and the guides, in turn |
+| Slow tests of tools, verify and cli | 760, 530, 310 | Real processes, about 200 s each |
+| Rule mutations | 340 | |
+| Python tests | 340 for each Python | One process, about 320 s |
+| Slow tests of sql, of the rest of the server, and of the engine | 220, 170, 120 | `TypePairTest` took 235 s |
+
+There were two causes, and the second was not expected.
+
+1. **A test class ran on one thread**, and six classes at once. Nine classes of the server now have the tag `cpu-bound` and a stage of their
+   own, in which each method and seed is a task for half of the cores. They run in virtual time, so the stage has the lowest priority and
+   does not starve the tests that run in real time. Five threads kept at most 2.4 GiB after a full collection, so the heap has 1 GiB for each thread.
+2. **`make` does not start stages in the order of the list.** It skips a stage whose prerequisites are running, and returns to it only after it
+   has started all later ones. `verify` waited 16 s for the tools, and so started last. The stages now wait for one common target, and
+   become ready together. With each command replaced by a scaled `sleep`, that took the run from 819 s to 581 s.
+
+| Option | Result |
+|---|---|
+| Lists of class names for each stage | A new class could be in no list. A tag and its complement cover everything, and `check-test-classes` verifies that from the logs |
+| Splitting the long classes into files | It moves tests for no gain over concurrent methods |
+| More forks | Surefire distributes whole classes, so the longest one still takes 11 minutes |
+| `verify` without its tests, beside one stage for each module's tests | Chosen for `quick`. The full run keeps the README's command, which is now its longest stage |
+
+A stage's timeout is three times its listed duration, and at least 15 minutes, because any stage may download its dependencies.
+
+The newest Python with all dependencies on conda-forge is 3.13: DuckDB has no build for 3.14, and nothing has one for 3.15. That environment
+also has newer gRPC, protobuf and Arrow libraries, and the tests passed there unchanged.
+
+## Latency tests that depend on their seed
+
+All processes of a virtual cluster draw from one random sequence, so one more store request at start-up changes every later latency. Three
+tests of the server then failed, which looked like a regression. Release 0.4.0 fails them too, on other seeds:
+
+| Test | Failures in 30 seeds, release 0.4.0 |
+|---|---|
+| `StandbyTest.newStandbyIsReadyForSecondFailure` | 12, with 252 to 286 ms against a limit of 250 ms |
+| `DegradedNodeTest.outlierLosesItsShardsOnceAndRegainsThemAfterTheFault`, with a busy CPU | 11 |
+| `StandbyTest.newNodeAcceptsBusyShardsOnlyAfterItsWarmUp` | 8 |
+
+So compare the failure rates of two commits over many seeds before you blame one. In the second test, the node reports a slow host and half
+of its usual rate a second before its whole delay makes it an outlier, and only then does the wait for its eviction begin.
