@@ -13,10 +13,10 @@
 | Block reads share a zone's permits with the marker checks | Virtual time | [Fixed](bugs/bug-block-reads-stall-zonal-log.md) |
 | One hung listing stalls a stream's readers | Virtual time | [Fixed](bugs/bug-gap-taken-for-end-of-log.md) |
 | A node that loses a part of the store is never evicted | Virtual time | [Fixed for reads and listings](bugs/bug-partial-store-loss.md) |
+| A restarted node on a machine with a load average of 60 refused a drop for 60 s, because it could not reach the leader | Virtual time | [Fixed](bugs/bug-paused-first-probe.md) for 12 nodes. Not reproduced with three |
 
 ## Not isolated
 
 | Observation | What was tried |
 |---|---|
-| After a rolling restart and a SIGKILL on a machine with a load average of 60, the restarted node refused a drop for 60 s, because it could not reach the leader | An independent review saw it in one of four runs, without a network fault, and has no logs of that run. It was not traced |
 | On a machine with three times as many runnable threads as cores, `bench fleet --lost-share 0.05` once counted a commit as uncertain | The run's length fits a call that outlasted the generator's wait of 30 s, which is half of the client's timeout. In such an overload the median commit takes 2 to 4 s, and a lost message is re-sent only after twice that plus 2 s. Further runs took up to 19 s for a call, and 16 s on 0.3.0, without an uncertain one |

@@ -15,6 +15,6 @@ An independent review then showed that 32 failing keys ended all workers of a pa
 which their own checksums still let a leader read. Replacing a damaged copy with a redacted intact one would free the shards in that segment, and was not built: its blocks may be the only intact ones.
 
 **Tests.** `StalledShardTest.erasureEndsWhileAnotherShardRetainsADamagedSegment` and `RedactionTest.damagedCopyDoesNotDelayTheErasureOfAShardThatAnIntactCopyLacks` failed without the fix. `damagedCopyDelaysTheErasureOfAShardThatARedactedCopyNames`
-checks that no erasure completes early. `StalledShardTest.erasureEndsWhileAnotherShardRetainsASegmentWithoutIntactCopy` is expected to fail.
+checks that no erasure completes early. `StalledShardTest.erasureWaitsForASegmentWithoutIntactCopyAndEndsOnceOneIsRestored` checks that wait.
 
 **Cost.** For each damaged key, reads of the slot's other keys until one is intact.

@@ -16,13 +16,13 @@ The uptime alone is not trusted, because a container or a cloned machine can hav
 boot id, and an uptime file of another filesystem, as under lxcfs, is ignored. Two cases of `HostUptimeTest` failed without that.
 
 It also showed that a pause of the leader does not count. That stays. A commit gets its reading before its write, so counting a pause or a stall would age it from before it was visible, and a clock that is ahead could then expire
-its predecessor at once. `DowntimeTest.pauseOfTheLeaderCounts` and `stallOfTheLogCounts` are expected to fail. So is `downtimeCountsOnAHostWithoutUptime`, for lxcfs and other systems than Linux.
+its predecessor at once. A retention is a minimum age, so `DowntimeTest` checks that a pause, a stall and the downtime of a host without uptime only delay an expiry.
 
 The same review stalled a write and then killed its node, so that the stall became downtime and aged that commit. Each increase now leaves its reading, and a commit that was inherited without a record of its durability
 ages from the next one (`stallBeforeACrashDoesNotAgeTheStalledCommit`, which failed without that).
 
 **Why a reboot cannot count.** Take a host that was off for two hours, and one that was off for a second and whose clock is then two hours ahead. The node reads the same objects, time of day, boot id and uptime in both.
-Nor can the new boot's uptime count: with another boot id, it may be another host that has been up for a year. `DowntimeTest.downtimeAcrossABootCounts` is expected to fail.
+Nor can the new boot's uptime count: with another boot id, it may be another host that has been up for a year. That downtime only delays an expiry too.
 
 **Tests.** `WrongClockTest.policyCountsDowntimeIfStoreHasNoClock`, whose host now reports an uptime, and three cases of `DowntimeTest` failed without the fix. Four others check that nothing expires early.
 

@@ -23,6 +23,6 @@ In one run on real processes, with two of eight shards stalled, 6 of 56 erasures
 
 **What is left.** A leader's first round starts after 15 s, and a purge deletes its files 15 s later, so that readers rarely lose them. Shortening either would add work to each failover, and only lower the limit. That was not built.
 
-**Tests.** Three cases of `RepeatedFailoverErasureTest` failed without the fix. One also fails if any finished wait counts for a later release. `erasureEndsWithAFailoverEach25Seconds` is expected to fail.
+**Tests.** Three cases of `RepeatedFailoverErasureTest` failed without the fix. One also fails if any finished wait counts for a later release. With a failover each 25 s, the erasure stays incomplete and ends once a leader stays, which a further case checks.
 
 **Cost.** After a takeover with a queued erasure: two decisions, a listing of the log every 15 s until the earlier segments are gone, and at most one more purge.

@@ -23,8 +23,8 @@ Below 1 GiB, `HeapLimits` reduces those limits in proportion to the heap. The sa
 
 None from 1 GiB on. With less, shards share fewer reads of a log, and a slow standby misses updates sooner. Neither was measured.
 
-## Still open: a heap below 128 MiB
+## A heap below 128 MiB
 
 A node that leads 256 shards keeps 27 MiB alive without any backlog, and G1 allocates in regions of 8 MiB. Neither shrinks, so the last quarter of a very small heap does not hold them.
 With 64 MiB, a node took over 256 shards with a short log, but ran out of memory with 96 MB of records. With 96 MiB it led 209 of them after four minutes, on busy cores. With 128 MiB it survived, but 76 of 1,200 commits waited over 30 s for their shards (one run each).
-`SmallHeapTest.replaysLogWithAHeapOfFewRegions` is expected to fail. Refusing such a heap at start-up would stop small nodes that work today.
+So since 0.5.0 a node refuses to start with less. A reader of the store refuses less than 64 MiB, with which `SmallHeapTest` replays its log. With 32 MiB it ran out of memory.

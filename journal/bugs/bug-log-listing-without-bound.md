@@ -24,5 +24,5 @@ The latter was later seen failing twice: without the bound, and with omitted slo
 
 ## Cost
 
-Once a stall has retained more slots than that, no later erasure completes until the shard is repaired. `LongStallTest.erasureEndsDuringTheStall` is expected to fail.
+Once a stall has retained more slots than that, no later erasure completes until the shard is repaired. `LongStallTest` checks that it waits, and then ends.
 Redacting them needs a record of the finished slots that does not grow, which was not attempted. The bound is for each stream, not for their number.

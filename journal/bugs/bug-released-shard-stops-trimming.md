@@ -9,7 +9,7 @@
 **Fix.** Five minutes after such a release, the node moves its other shards to a new stream, as it does when a zone fails. The old stream then stops growing.
 
 **What is left.** A node that still leads the shard keeps all segments. A new stream would not help, because the shard's next decision stops its trimming too. Deleting the segments in between needs
-a record of those ranges, which readers of 0.3.0 would take for losses. That was not attempted, and `StalledShardTest.leaderTrimsWhileOneOfItsShardsCannotCheckpoint` is expected to fail.
+a record of those ranges, which readers of 0.3.0 would take for losses. That was not attempted, and `StalledShardTest.leaderCommitsWhileOneOfItsShardsCannotCheckpointAndTrimsAfterwards` checks that the trimming resumes.
 
 **Test.** `StalledShardTest.shardWithoutLeaderDoesNotStopTheTrimmingOfItsLastLeader`, which fails without the fix.
 

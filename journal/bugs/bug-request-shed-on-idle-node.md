@@ -13,6 +13,6 @@ Status 413 is `NOT_ADMITTED`, not `INVALID`: a node with a larger heap may have 
 Admitting it would exceed the pool, and released clients know no final code for it that leaves earlier attempts undecided.
 
 **Tests.** Three cases of `HttpMemoryTest` got status 429, and `LargeRequestMemoryTest.commitThatFitsThePoolIsAdmitted` failed, without the fixes.
-`commitThatExceedsThePoolIsAdmitted` is expected to fail. On a real node with 256 MiB, commits of 0.5 to 4 MB then succeeded.
+Such a commit now [gets `TOO_LARGE`](../sender-memory.md). On a real node with 256 MiB, commits of 0.5 to 4 MB then succeeded.
 
 **Cost.** One more pass over an HTTP body. With less than 736 MiB of heap, a body of very many tokens can get 413 where an idle node had just enough room.

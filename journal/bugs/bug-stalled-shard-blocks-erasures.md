@@ -42,7 +42,7 @@ An independent review showed that a node of 0.3.0 with only a stalled shard can 
 `lastSegmentOfASilentWriterIsRedactedDuringAnUpgrade` is expected to fail.
 
 **The shard's own erasures** stay incomplete, and no fix exists. The erased entries share index files with live ones, or are in sections that the shard's root still needs. Removing either without a new checkpoint loses commits, and
-reporting completion would be false. `StalledShardTest.erasureEndsWhileItsOwnShardCannotCheckpoint` is expected to fail, and `erasureEndsOnceItsOwnShardHasItsCheckpoint` passes.
+reporting completion would be false. `StalledShardTest.erasureEndsOnceItsOwnShardHasItsCheckpoint` checks that it waits, and then ends.
 
 **Cost.** Only during such a stall: two reads and a write for each retained key, and a read by each other node with a waiting erasure. A segment gains one field.
 A process of 0.3.0 with an outdated root can report a redacted block as corrupt, or fail one takeover.

@@ -44,13 +44,8 @@ that all worst cases together fit a heap of 1 GiB.
 
 The limits for segments being read, the segment cache, validated schemas, updates for a standby and the merged reads of pack rebuilds (32 MiB) [shrink with a heap below 1 GiB](bug-fixed-buffers-exceed-small-heap.md).
 
-**Still open.** Three holders were found by reading, and each has an expected failure. No crash was reproduced for them.
-
-| Holder | Why it stays | Test |
-|---|---|---|
-| The HTTP/2 window of a stream that the node has stopped reading: 8 MiB of direct memory for each connection. It counts only after its client has read nothing for 2 s | The node cannot see how full it is. Charging all of it would shed reads of ordinary scans | `CallerLimitsTest.messagesBehindAWaitingReadAreCharged` |
-| A log of format version 1 is charged after it has been read | It is read once, at the upgrade. A bound was not built | `MigrationTest.chargesSegmentsWhileItReadsThem` |
-| The records with which a cluster backup deletes open transactions: 30 bytes for each staged batch in the test, and its keys in a memory table | They are part of the shard's snapshot in the backup's format | `BackupJournalMemoryTest.recordsOfABackupDoNotGrowWithTheStagedBatches` |
+Three holders were found by reading, and were left without a bound until 0.5.0: [the HTTP/2 window](../sender-memory.md) of a stream that the node has stopped reading,
+a log of format version 1 while it is read, and [the records with which a cluster backup deletes open transactions](bug-pinned-journal-pages.md#the-same-journals-in-a-backup).
 
 The entries of a dropped database that the backup of its successor passes [are bounded](bug-backup-skipped-predecessor-in-one-read.md).
 

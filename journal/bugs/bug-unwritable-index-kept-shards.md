@@ -30,11 +30,11 @@ Evicting a node whose checkpoints failed while the planner's own succeeded left 
 
 An independent review gave each of three real nodes another unwritable class of keys. They evicted each other six times in 90 s, and no shard had a leader for 18 s.
 A leader without checkpoints still commits, so a write fault now evicts only while at most one leader, or a quarter of them, reports a fault or is evicted. The same run then had one eviction, and a gap of 3 s.
-`nodesWithDifferentUnwritableKeysDoNotEvictEachOther` failed without that limit. **Still open:** beyond it, the nodes keep their shards (`twoOfThreeNodesThatCannotWriteTheirIndexAreEvicted` is expected to fail).
+`nodesWithDifferentUnwritableKeysDoNotEvictEachOther` failed without that limit. Beyond it, the nodes kept their shards.
 
 A second review repeated that with failing reads too, which had no limit: seven evictions, and no commit for 85 s. Beyond the quarter, unreadable keys now evict only while some other node reports no fault.
-`nodesWithDifferentUnreachableKeysDoNotEvictEachOther` had 14 takeovers without that, and allows two. The cost: while all nodes report some fault, a leader keeps the shards whose keys only it cannot read
-(`nodeThatAloneCannotReadItsRootsIsEvictedBesideOtherFaults` is expected to fail).
+`nodesWithDifferentUnreachableKeysDoNotEvictEachOther` had 14 takeovers without that, and allows two. The cost: while all nodes report some fault, a leader keeps the shards whose keys only it cannot read.
+[Handovers after a trial](../shard-evacuation.md) now cover both cases.
 
 Before the first limit, the review once saw four shards without a leader for 10 to 20 s, when a second node had the fault and had not noticed it. One later run did not repeat that.
 

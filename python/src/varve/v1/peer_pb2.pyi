@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PeerRequest(_message.Message):
-    __slots__ = ("receiver_id", "sender_id", "probe", "indirect_probe", "gossip", "standby_update", "prepare_handover", "complete_handover", "get_report", "move_shards")
+    __slots__ = ("receiver_id", "sender_id", "probe", "indirect_probe", "gossip", "standby_update", "prepare_handover", "complete_handover", "get_report", "move_shards", "try_shards")
     RECEIVER_ID_FIELD_NUMBER: _ClassVar[int]
     SENDER_ID_FIELD_NUMBER: _ClassVar[int]
     PROBE_FIELD_NUMBER: _ClassVar[int]
@@ -19,6 +19,7 @@ class PeerRequest(_message.Message):
     COMPLETE_HANDOVER_FIELD_NUMBER: _ClassVar[int]
     GET_REPORT_FIELD_NUMBER: _ClassVar[int]
     MOVE_SHARDS_FIELD_NUMBER: _ClassVar[int]
+    TRY_SHARDS_FIELD_NUMBER: _ClassVar[int]
     receiver_id: str
     sender_id: str
     probe: Probe
@@ -29,7 +30,8 @@ class PeerRequest(_message.Message):
     complete_handover: CompleteHandover
     get_report: bool
     move_shards: MoveShards
-    def __init__(self, receiver_id: _Optional[str] = ..., sender_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ..., get_report: bool = ..., move_shards: _Optional[_Union[MoveShards, _Mapping]] = ...) -> None: ...
+    try_shards: TryShards
+    def __init__(self, receiver_id: _Optional[str] = ..., sender_id: _Optional[str] = ..., probe: _Optional[_Union[Probe, _Mapping]] = ..., indirect_probe: _Optional[_Union[IndirectProbe, _Mapping]] = ..., gossip: _Optional[_Union[ViewEntries, _Mapping]] = ..., standby_update: _Optional[_Union[StandbyUpdate, _Mapping]] = ..., prepare_handover: _Optional[_Union[PrepareHandover, _Mapping]] = ..., complete_handover: _Optional[_Union[CompleteHandover, _Mapping]] = ..., get_report: bool = ..., move_shards: _Optional[_Union[MoveShards, _Mapping]] = ..., try_shards: _Optional[_Union[TryShards, _Mapping]] = ...) -> None: ...
 
 class PeerResponse(_message.Message):
     __slots__ = ("wrong_receiver", "accepted", "entries", "ready_shards", "report")
@@ -72,6 +74,16 @@ class MoveShards(_message.Message):
     target: _cluster_pb2.NodeDescriptor
     shards: _containers.RepeatedScalarFieldContainer[int]
     def __init__(self, target: _Optional[_Union[_cluster_pb2.NodeDescriptor, _Mapping]] = ..., shards: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class TryShards(_message.Message):
+    __slots__ = ("shards", "unreadable_key", "unwritable_key")
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    UNREADABLE_KEY_FIELD_NUMBER: _ClassVar[int]
+    UNWRITABLE_KEY_FIELD_NUMBER: _ClassVar[int]
+    shards: _containers.RepeatedScalarFieldContainer[int]
+    unreadable_key: str
+    unwritable_key: str
+    def __init__(self, shards: _Optional[_Iterable[int]] = ..., unreadable_key: _Optional[str] = ..., unwritable_key: _Optional[str] = ...) -> None: ...
 
 class Probe(_message.Message):
     __slots__ = ("hold_ms", "view_digests", "sender")

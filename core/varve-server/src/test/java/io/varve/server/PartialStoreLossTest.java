@@ -2,6 +2,7 @@ package io.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.engine.identity.RevisionRepair;
 import io.varve.engine.log.RevisionRecord;
 import io.varve.engine.log.ShardLayout;
 import io.varve.simulator.FaultKind;
@@ -10,6 +11,7 @@ import io.varve.simulator.Operation;
 import io.varve.testkit.SimulatedProcess;
 import io.varve.testkit.StoreRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node loses a part of the store, while its log and its heartbeat keep working. In virtual time. */
 @Tag("slow")
@@ -124,6 +125,10 @@ class PartialStoreLossTest {
             cluster.store.delete(cluster.listKeys(RevisionRecord.KEY_PREFIX)).join();
         }
         cluster.environment.await(cluster.terminateNode(1));
+        if (isRecordAbsent) {
+            // No node takes a shard over until its record is repaired (S16).
+            cluster.environment.await(RevisionRepair.createMissingRecords(cluster.store, cluster.environment));
+        }
 
         load.runFor(Duration.ofSeconds(20));
 
@@ -166,10 +171,7 @@ class PartialStoreLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Write faults evict at most a quarter of the leaders",
-            withExceptions = AssertionError.class)
-    void twoOfThreeNodesThatCannotWriteTheirIndexAreEvicted() {
+    void twoOfThreeNodesThatCannotWriteTheirIndexGiveUpTheirShards() {
         cluster.getProcess(0).isUnwritableKey = key -> key.contains("/index/");
         cluster.getProcess(1).isUnwritableKey = key -> key.contains("/index/");
 
@@ -179,10 +181,7 @@ class PartialStoreLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Unreadable keys evict only while some node has no fault",
-            withExceptions = AssertionError.class)
-    void nodeThatAloneCannotReadItsRootsIsEvictedBesideOtherFaults() {
+    void nodeThatAloneCannotReadItsRootsGivesUpItsShardsBesideOtherFaults() {
         List.of(1, 2).forEach(index -> cluster.getProcess(index).isUnwritableKey = key -> key.contains("/index/"));
         load.runFor(Duration.ofSeconds(12));
         failRequests(request -> request.sender().equals(cluster.getProcess(0)) && request.keyClass() == KeyClass.ROOT);
@@ -190,6 +189,73 @@ class PartialStoreLossTest {
         load.runFor(Duration.ofSeconds(30));
 
         assertThat(cluster.countLedShards(0)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/index/, 0", "/index/, 1", "/pack/, 2", "/root, 0", "/root, 2", "shards/, 1"})
+    void onlyNodeThatCanWriteKeepsAllShardsUntilTheOthersRecover(String keyPart, int healthyIndex) {
+        List<VirtualProcess> faulty =
+                List.of(cluster.getProcess((healthyIndex + 1) % 3), cluster.getProcess((healthyIndex + 2) % 3));
+        faulty.forEach(process -> process.isUnwritableKey = key -> key.contains(keyPart));
+        load.runFor(Duration.ofSeconds(45));
+        long takeoverCount = cluster.countTakeovers();
+        load.runFor(Duration.ofSeconds(70));
+
+        assertThat(cluster.countLedShards(healthyIndex)).isEqualTo(SHARD_COUNT);
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(1000);
+
+        faulty.forEach(process -> process.isUnwritableKey = key -> false);
+        load.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.countLedShards(healthyIndex)).isEqualTo(SHARD_COUNT / 3);
+    }
+
+    /** The mutations of both nodes are shed from their next takeover on, for which another node stops. */
+    @Test
+    void halfOfTheNodesThatCannotWriteRevisionsGiveUpTheirShards() {
+        VirtualCluster larger = VirtualCluster.startBalanced(1, 5, 20);
+        VirtualLoad largerLoad = new VirtualLoad(larger);
+        List.of(0, 1)
+                .forEach(index ->
+                        larger.getProcess(index).isUnwritableKey = key -> key.startsWith(RevisionRecord.KEY_PREFIX));
+        larger.environment.await(larger.terminateNode(2));
+
+        largerLoad.runFor(Duration.ofSeconds(25));
+
+        assertThat(larger.countLedShards(3) + larger.countLedShards(4)).isEqualTo(20);
+        assertThat(largerLoad.awaitMaxCommitMillis()).isLessThan(25_000);
+    }
+
+    @Test
+    void shardsLeaveNodesThatEachCannotWriteOneOfThem() {
+        List<String> leaderIds = VirtualCluster.getLeaderIds(cluster.getProcess(0));
+        List<Integer> shards = new ArrayList<>();
+        for (VirtualProcess process : cluster.processes.values()) {
+            int shard = leaderIds.indexOf(process.node.getId());
+            shards.add(shard);
+            process.isUnwritableKey = key -> key.startsWith(ShardLayout.getShardPrefix(shard));
+        }
+        load.runFor(Duration.ofSeconds(45));
+        long takeoverCount = cluster.countTakeovers();
+        load.runFor(Duration.ofSeconds(70));
+
+        List<String> newLeaderIds = VirtualCluster.getLeaderIds(cluster.getProcess(0));
+        assertThat(shards).allMatch(shard -> !newLeaderIds.get(shard).equals(leaderIds.get(shard)));
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
+        assertThat(load.awaitMaxCommitMillis()).isLessThan(3000);
+    }
+
+    @Test
+    void shardsDoNotReturnToFaultyNodesOnceTheClusterIsIdle() {
+        List.of(0, 1).forEach(index -> cluster.getProcess(index).isUnwritableKey = key -> key.contains("/index/"));
+        load.runFor(Duration.ofSeconds(12));
+        cluster.runSeconds(40);
+        long takeoverCount = cluster.countTakeovers();
+
+        cluster.runSeconds(90);
+
+        assertThat(cluster.countLedShards(2)).isEqualTo(SHARD_COUNT);
+        assertThat(cluster.countTakeovers()).isEqualTo(takeoverCount);
     }
 
     /** Only the leader of shard 0 has failing writes of its own. */

@@ -139,7 +139,8 @@ class TableWorkLimitTest {
         ByteString table = ByteString.copyFrom(
                 TableSchema.of(new Column("v", ColumnType.DOUBLE)).toMetadata());
         assertThat(encodeNulls(table, 1000).hasEncodedRows()).isTrue();
-        assertThat(encodeNulls(table, 4_000_000).getFailure().getMessage()).contains("share of the node's memory");
+        assertThat(encodeNulls(table, 4_000_000).getFailure().getMessage())
+                .contains("of the node's memory; the limit is 16 MiB");
     }
 
     @Test

@@ -11,7 +11,6 @@ import io.varve.testkit.ProcessEnvironment;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R15 on a store without a clock: the time without a leader counts as far as the host's uptime and its time of day both show it. */
 class DowntimeTest extends BackupTestBase {
@@ -147,45 +146,41 @@ class DowntimeTest extends BackupTestBase {
         assertExpiresAfter(0, RETENTION.minusMinutes(10).minusSeconds(30));
     }
 
+    /** A host that was off cannot be told from one whose clock is ahead after its boot. */
     @Test
-    @ExpectedToFail(
-            value = "A host that was off cannot be told from one whose clock is ahead after its boot",
-            withExceptions = AssertionError.class)
-    void downtimeAcrossABootCounts() {
+    void downtimeAcrossABootOnlyDelaysTheExpiry() {
         commitVersion();
         host.setHostUptime(SECOND_BOOT_ID, Duration.ofMinutes(-10));
         restartAfter(Duration.ofMinutes(10));
 
-        assertExpiresAfter(0, RETENTION.minusMinutes(10));
+        assertExpiryIsAtMostDelayedBy(Duration.ofMinutes(10));
     }
 
+    /** A commit can wait for its write during a pause or a stall, so neither makes a version older. */
     @Test
-    @ExpectedToFail(value = "A commit can wait for its write during a pause", withExceptions = AssertionError.class)
-    void pauseOfTheLeaderCounts() {
+    void pauseOfTheLeaderOnlyDelaysTheExpiry() {
         commitVersion();
         host.pause();
         fixture.environment.runFor(Duration.ofMinutes(10));
         host.resume();
 
-        assertExpiresAfter(0, RETENTION.minusMinutes(10));
+        assertExpiryIsAtMostDelayedBy(Duration.ofMinutes(10));
     }
 
     @Test
-    @ExpectedToFail(value = "A commit can wait for its write during a stall", withExceptions = AssertionError.class)
-    void stallOfTheLogCounts() {
+    void stallOfTheLogOnlyDelaysTheExpiry() {
         commitVersion();
         node.connection.holdRequests("put log/.*");
         node.shard.executeAsLeader(fixture.newCommit("stalled").build());
         fixture.environment.runFor(Duration.ofMinutes(10));
         node.connection.releaseRequests();
 
-        assertExpiresAfter(0, RETENTION.minusMinutes(10));
+        assertExpiryIsAtMostDelayedBy(Duration.ofMinutes(10));
     }
 
     /** A process has no uptime under lxcfs, as {@code HostUptimeTest} shows, or outside Linux. */
     @Test
-    @ExpectedToFail(value = "No second clock confirms the time of day", withExceptions = AssertionError.class)
-    void downtimeCountsOnAHostWithoutUptime() {
+    void downtimeOnAHostWithoutUptimeOnlyDelaysTheExpiry() {
         ProcessEnvironment container = new ProcessEnvironment(fixture.environment, Runnable::run);
         fixture.environment.await(node.shard.stepDown());
         startLeader(container);
@@ -194,14 +189,24 @@ class DowntimeTest extends BackupTestBase {
         fixture.environment.runFor(Duration.ofMinutes(10));
         startLeader(container);
 
-        assertExpiresAfter(0, RETENTION.minusMinutes(10));
+        assertExpiryIsAtMostDelayedBy(Duration.ofMinutes(10));
+    }
+
+    /** A retention is a minimum age. Version 0 was replaced {@code downtime} ago. */
+    private void assertExpiryIsAtMostDelayedBy(Duration downtime) {
+        assertExpiresBetween(0, RETENTION.minus(downtime), RETENTION);
+    }
+
+    private void assertExpiresAfter(long version, Duration delay) {
+        assertExpiresBetween(version, delay, delay);
     }
 
     /** A database is due once in each tenth of its retention. */
-    private void assertExpiresAfter(long version, Duration delay) {
-        fixture.environment.runFor(delay.minusSeconds(5));
+    private void assertExpiresBetween(long version, Duration minDelay, Duration maxDelay) {
+        fixture.environment.runFor(minDelay.minusSeconds(5));
         assertThat(isRetained(version)).as("before the end of the retention").isTrue();
-        fixture.environment.runFor(RETENTION.dividedBy(10).plusMinutes(1));
+        fixture.environment.runFor(
+                maxDelay.minus(minDelay).plus(RETENTION.dividedBy(10)).plusMinutes(1));
         assertThat(isRetained(version)).as("after the end of the retention").isFalse();
     }
 

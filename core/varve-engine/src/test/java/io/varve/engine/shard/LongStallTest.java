@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.v1.Commit;
+import io.varve.protocol.v1.CreateDatabase;
 import io.varve.protocol.v1.DropDatabase;
 import io.varve.protocol.v1.GetErasure;
 import io.varve.protocol.v1.Request;
@@ -18,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard without checkpoints retains more segments than a listing keeps in memory, and another shard drops its database. */
 @Tag("slow")
@@ -47,14 +47,11 @@ class LongStallTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The omitted segments are not redacted", withExceptions = AssertionError.class)
-    void erasureEndsDuringTheStall() {
-        assertThat(isErasurePending()).isFalse();
-    }
-
-    @Test
     void erasureWaitsForTheOmittedSegmentsAndEndsAfterTheStall() {
         assertThat(isErasurePending()).isTrue();
+        assertThat(listLogKeys()).containsAnyElementsOf(retainedKeys);
+        // Neither the stall nor the erasure stops the shard's commits.
+        execute(Request.newBuilder().setCreateDatabase(CreateDatabase.getDefaultInstance()));
 
         node.connection.releaseRequests();
         fixture.environment.runFor(Duration.ofMinutes(10));

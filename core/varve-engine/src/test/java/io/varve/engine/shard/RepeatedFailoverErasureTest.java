@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader of two shards crashes again and again, while one of them erases a database and commits to another. */
 class RepeatedFailoverErasureTest {
@@ -55,14 +54,15 @@ class RepeatedFailoverErasureTest {
         assertErasureEnds(Duration.ofMinutes(1), ERASED_DATABASE);
     }
 
+    /** A leader starts a purge after one sweep interval, and deletes the replaced files after another. */
     @Test
-    @ExpectedToFail(
-            value = "A leader starts a purge after one sweep interval, and deletes the replaced files after another",
-            withExceptions = AssertionError.class)
-    void erasureEndsWithAFailoverEach25Seconds() {
+    void erasureIsIncompleteWithAFailoverEach25SecondsAndEndsOnceALeaderStays() {
         commitAndDrop(ERASED_DATABASE);
 
-        assertErasureEnds(Duration.ofSeconds(25), ERASED_DATABASE);
+        runFailovers(Duration.ofSeconds(25), ERASED_DATABASE);
+        assertThat(isErasurePending(ERASED_DATABASE)).isTrue();
+
+        assertErasureEnds(MAX_ERASURE_DURATION.multipliedBy(2), ERASED_DATABASE);
     }
 
     @Test

@@ -66,6 +66,8 @@ public final class Coordinator {
     private final ShardControllers controllers;
     private final ShardAnnouncer announcer;
     private final HandoverSender handoverSender;
+    private final UnreadableKeyMonitor keyMonitor;
+    private final ShardEvacuator evacuator;
     private final PeerRequestHandler peerHandler;
     private final ClusterDescriptor statusHeader;
     private final String nodeId;
@@ -110,7 +112,8 @@ public final class Coordinator {
         view = new ClusterView(loop, self, shardCount, knownNodes, this::scheduleUpdate);
         membership = new Membership(loop, view, context.store(), failureTimeout, this::scheduleUpdate);
         reporter = new NodeReporter(loop, membership.getHeartbeat(), timedStore, warmUp);
-        reports = new NodeReports(loop, timedStore.getKeyMonitor());
+        keyMonitor = timedStore.getKeyMonitor();
+        reports = new NodeReports(loop, keyMonitor);
         evictor = new Evictor(loop, view, membership.getHeartbeat(), reports);
         planner = new Planner(loop, view, reports, shardCount);
         exclusion = Backoff.newExclusion(loop);
@@ -118,6 +121,7 @@ public final class Coordinator {
         controllers = new ShardControllers(loop, view, membership, dataTransport, context, shardCount);
         announcer = new ShardAnnouncer(loop, view, shardCount);
         handoverSender = new HandoverSender(loop, view, membership);
+        evacuator = new ShardEvacuator(loop, view, handoverSender);
         peerHandler = new PeerRequestHandler(
                 loop,
                 view,
@@ -126,6 +130,7 @@ public final class Coordinator {
                 reporter,
                 handoverSender,
                 new HandoverReceiver(view, loop, this::isEligible),
+                new ShardTrial(keyMonitor),
                 () -> phase == Phase.RUNNING);
         placement = computePlacement();
     }
@@ -199,6 +204,7 @@ public final class Coordinator {
         updateState();
         if (phase == Phase.RUNNING) {
             planCluster();
+            evacuator.checkFault(keyMonitor.getFault(), ledShards, placement);
         }
     }
 

@@ -40,7 +40,7 @@ final class Evictor {
     private static final long MAX_CHECK_MILLIS = 2000;
 
     /** Outlasts the difference between the nodes' recoveries from a common outage. */
-    private static final long MAX_PARTIAL_STORE_LOSS_MILLIS = 10_000;
+    static final long MAX_PARTIAL_STORE_LOSS_MILLIS = 10_000;
 
     private record Deferral(BooleanSupplier isStillDue, long durationMillis) {}
 
@@ -81,7 +81,7 @@ final class Evictor {
     /**
      * Evicts the leaders that pass {@code isJudged}, and have long failed to use a part of the store that works for this node.
      * Failing listings or writes alone do not justify an overload of the remaining nodes, or the risk that those cannot take
-     * over. {@link #evictImpairedNode} judges a total loss.
+     * over, so the {@link ShardEvacuator} handles those cases. {@link #evictImpairedNode} judges a total loss.
      */
     void evictNodesWithPartialStoreLoss(Placement placement, Predicate<String> isJudged) {
         List<NodeReports.Entry> affectedEntries = reports.getEntries().stream()

@@ -132,6 +132,12 @@ final class NodeReports {
                     || !report.getUnwritableKey().isEmpty();
         }
 
+        /** Returns whether it must receive no shard. A failing key counts even if it fails for this node too, or the shards that it has handed over would return. */
+        boolean hasStoreLoss() {
+            return partialStoreLossMillis > 0
+                    || new StoreFault(report.getUnreadableKey(), report.getUnwritableKey()).isPresent();
+        }
+
         /** A leader serves its requests without listings, and without checkpoints until its memory is full. */
         boolean failsOnlyListingsOrWrites() {
             return !readCheck.isConfirmed() || UnreadableKeyMonitor.isPrefix(report.getUnreadableKey());
@@ -152,11 +158,12 @@ final class NodeReports {
             boolean isOutlier = hasLoad && isCurrent() && exceedsPeers(delayMillis, Entry::getDelayMillis);
             boolean isOverloaded = hasLoad && isCurrent() && getWaitNanos() >= ThreadPressure.HIGH_NANOS;
             boolean hasPartialStoreLoss = isCurrent() && (readCheck.isConfirmed() || writeCheck.isConfirmed());
+            partialStoreLossMillis = hasPartialStoreLoss ? partialStoreLossMillis + elapsedMillis : 0;
             // On hosts that other programs keep busy, even idle nodes wait.
             boolean isCalm = isCurrent()
                     && report.getWarm()
                     && !isOutlier
-                    && !hasPartialStoreLoss
+                    && !hasStoreLoss()
                     && !isOverloaded
                     && getWaitNanos() <= Math.max(ThreadPressure.LOW_NANOS, medianWaitNanos / 2);
             outlierMillis = isOutlier ? outlierMillis + elapsedMillis : 0;
@@ -168,7 +175,6 @@ final class NodeReports {
             boolean isDegraded = isOutlier && !isGradualOnset && (!isSaturated || report.getSlowed());
             degradedMillis = isDegraded ? degradedMillis + elapsedMillis : 0;
             saturatedMillis = isSaturated ? saturatedMillis + elapsedMillis : 0;
-            partialStoreLossMillis = hasPartialStoreLoss ? partialStoreLossMillis + elapsedMillis : 0;
             calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
         }
     }

@@ -25,6 +25,7 @@ record PeerRequestHandler(
         NodeReporter reporter,
         HandoverSender handoverSender,
         HandoverReceiver handoverReceiver,
+        ShardTrial shardTrial,
         BooleanSupplier isRunning) {
     /** Answers another node. Throws {@link IllegalArgumentException} if {@code request} is malformed. */
     CompletableFuture<Response> handlePeerRequest(PeerRequest request) {
@@ -54,6 +55,8 @@ record PeerRequestHandler(
             case GET_REPORT ->
                 loop.execute(() -> responder.accept(PeerResponse.newBuilder().setReport(reporter.createReport())));
             case MOVE_SHARDS -> moveShards(request.getMoveShards(), responder);
+            case TRY_SHARDS ->
+                loop.execute(() -> shardTrial.tryShards(request.getTryShards()).thenAccept(responder));
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("Peer request has no operation");
         }
     }

@@ -35,6 +35,7 @@ final class Placement {
     private final List<ShardLeader> leaders;
     private final Map<String, NodeDescriptor> activeNodes = new HashMap<>();
     private final Map<String, Long> nodeWeights = new HashMap<>();
+    private final Set<String> faultyIds;
     private final LeaderSet leaderSet;
     private final Map<String, Member> setMembers = new TreeMap<>();
     private final List<NodeDescriptor> setNodes;
@@ -52,6 +53,10 @@ final class Placement {
                 .toList();
         activeMembers.forEach(member -> activeNodes.put(member.getNode().getId(), member.getNode()));
         leaders.forEach(leader -> nodeWeights.merge(leader.getNode().getId(), getWeight(leader), Long::sum));
+        faultyIds = members.stream()
+                .filter(Member::getReportsStoreFault)
+                .map(member -> member.getNode().getId())
+                .collect(Collectors.toSet());
         totalLoad = leaders.stream().mapToLong(ShardLeader::getLoad).sum();
         totalWeight = nodeWeights.values().stream().mapToLong(Long::longValue).sum();
         leaderSet = new LeaderSet(activeMembers, nodeWeights.keySet(), totalLoad, minLeaderCount);
@@ -111,7 +116,11 @@ final class Placement {
     }
 
     boolean hasStoreFault() {
-        return members.stream().anyMatch(Member::getReportsStoreFault);
+        return !faultyIds.isEmpty();
+    }
+
+    boolean hasStoreFault(String nodeId) {
+        return faultyIds.contains(nodeId);
     }
 
     boolean isInLeaderSet(String nodeId) {

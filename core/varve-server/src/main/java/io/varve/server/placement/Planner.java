@@ -157,7 +157,7 @@ final class Planner {
     private boolean mayReceive(String id, Placement placement) {
         NodeReports.Entry entry = reports.findEntry(id);
         return placement.isIdle()
-                ? entry == null || entry.partialStoreLossMillis == 0
+                ? !placement.hasStoreFault(id) || (entry != null && entry.isCurrent() && !entry.hasStoreLoss())
                 : entry != null && entry.calmMillis >= CALM_MILLIS && hasNoHold(id);
     }
 

@@ -42,6 +42,10 @@ final class UnreadableKeyMonitor {
         return writeProbes.failingKey;
     }
 
+    StoreFault getFault() {
+        return new StoreFault(getUnreadableKey(), getUnwritableKey());
+    }
+
     void recordWriteFailure(String key) {
         recordFailure(key);
         if (TrialWrites.isShardKey(key)) {

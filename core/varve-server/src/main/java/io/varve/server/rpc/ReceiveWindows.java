@@ -90,6 +90,10 @@ final class ReceiveWindows {
             measureBytes();
         }
 
+        long getHeldBytes() {
+            return heldBytes;
+        }
+
         /** Returns whether this connection's streams must not wait. */
         boolean isOverdrawn() {
             return heldBytes > MAX_UNLIMITED_BYTES && exceedsLimit(SOFT_LIMIT_DIVISOR);

@@ -362,7 +362,10 @@ final class ServerExchange extends ServerCall.Listener<ReceivedMessage> {
         boolean discardsReads = stallMillis > 0 && unreadResponses.isAboveHighWatermark();
         boolean isTimedOut = stallMillis >= UnreadResponses.STALL_TIMEOUT_MILLIS;
         stallMillis += STALL_CHECK_MILLIS;
-        long byteCount = lastBatchBytes + (currentBatch == null ? 0 : currentBatch.getSize());
+        // A stream that has not been read for so long is also charged for the part of its window that it can still
+        // fill.
+        long windowBytes = isTimedOut ? Math.max(0, GrpcSettings.FLOW_CONTROL_WINDOW_BYTES - window.getHeldBytes()) : 0;
+        long byteCount = lastBatchBytes + (currentBatch == null ? 0 : currentBatch.getSize() + windowBytes);
         for (int count = replies.size(); count > 0; count--) {
             Reply reply = replies.remove();
             byteCount += reply.readBytes() + reply.excessBytes() == 0
