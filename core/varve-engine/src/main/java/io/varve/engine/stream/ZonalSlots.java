@@ -148,7 +148,7 @@ final class ZonalSlots implements Slots {
      * needsSeal}, its writer belongs to another main store (R18), so an empty key counts as a seal and the zones stay unchanged.
      */
     private CompletableFuture<Boolean> sealKey(List<Zone> zones, String key, boolean needsSeal) {
-        ByteBuffer seal = store.getFormat().encodeObject(key, ObjectType.SEAL, List.of(), ByteString.EMPTY);
+        ByteBuffer seal = store.getFormat().encodeZonalSeal(key);
         ZoneVote vote = new ZoneVote(ZoneVote.WALKER_TIMEOUT_NANOS);
         for (Zone zone : zones) {
             vote.addReply(
