@@ -138,7 +138,8 @@ class StoreIdentityTest {
         assertThatThrownBy(() -> readClusterId(moved)).hasMessageContaining("varve store adopt");
         assertThat(runBackup(moved).assertExitCode(1).stderr()).contains("varve store adopt");
 
-        assertThat(runStoreCommand("adopt", moved).assertExitCode(0).stdout().toStringUtf8()).contains(clusterId);
+        assertThat(runStoreCommand("adopt", moved).assertExitCode(0).stdout().toStringUtf8())
+                .contains(clusterId);
 
         assertThat(readClusterId(moved)).isEqualTo(clusterId);
         runBackup(moved).assertExitCode(0);

@@ -32,6 +32,8 @@ final class StoreRollback implements Runnable {
 
     private static final Duration START_DURATION = Duration.ofSeconds(3);
 
+    private static final int MAX_CREATION_COUNT = 20;
+
     private final SimulatedCluster cluster;
     private final VirtualEnvironment environment;
     private final Sampler sampler;
@@ -50,7 +52,10 @@ final class StoreRollback implements Runnable {
         Caller writer = new Caller("writer");
         Caller reader = new Caller("observer");
         for (String database : DATABASES) {
-            early.awaitCall(database, early.client.createDatabaseAsync(database).thenApply(CommitResult::version));
+            // A clock that was ahead can have left the ledger horizon in the future, below which a new id does not run.
+            for (int attempt = 0; attempt < MAX_CREATION_COUNT && early.createDatabase(database) != null; attempt++) {
+                environment.runFor(START_DURATION);
+            }
             early.commitBlock(database);
         }
         makeProgress(writer, reader);
@@ -157,6 +162,11 @@ final class StoreRollback implements Runnable {
             client = cluster.newClient(cluster.startProcess(name), sampler.chooseValue(0, 1, 2))
                     .connectTimeout(DRAIN_DURATION)
                     .build();
+        }
+
+        @Nullable
+        Throwable createDatabase(String database) {
+            return awaitCall(database, client.createDatabaseAsync(database).thenApply(CommitResult::version));
         }
 
         CompletableFuture<Long> startCommit(String database) {
