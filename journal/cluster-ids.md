@@ -38,6 +38,8 @@ an id that names the cluster, a witnessed position, which every library sends, o
   Such a backup holds no id that names a cluster, and omits none that is newer than its oldest listed id. Only bare UUIDs wait for its time, and only if it lists none.
 - The same test found that a job's uncertain outcome had the id from before the first reply, without the cluster.
 
+The reproduction of a read fallback on another cluster's store now names its cluster, because its client otherwise refuses the first commit.
+
 ## Size
 
 Together with the [witness](rollback-witness.md), the change added 1,352 product lines and deleted 865, among them `CallerClock`, `RestoreClock`, `StoreAliases`, the store id, and the clients' node ids.

@@ -30,6 +30,7 @@ public final class MutationDetector {
             ZoneOwnershipTest.class,
             LeftoverSweepTest.class,
             ReplacedClusterTest.class,
+            RolledBackStoreTest.class,
             JobOutcomeTest.class,
             FinalOutcomeTest.class,
             DelayedRemovalTest.class,

@@ -1,6 +1,7 @@
 package io.varve.client.internal.routing;
 
 import io.varve.protocol.Failures;
+import io.varve.protocol.RequestHandler;
 import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.runtime.Cancellable;
@@ -68,18 +69,21 @@ public final class EndpointCheck {
         List<CompletableFuture<Response>> probes = new ArrayList<>();
         for (String endpoint : shardMap.listUnconfirmedEndpoints()) {
             names.add(endpoint);
-            probes.add(limitDuration(transport.send(endpoint, PROBE, PROBE_TIMEOUT_NANOS)));
+            probes.add(sendProbe(probe -> transport.send(endpoint, probe, PROBE_TIMEOUT_NANOS)));
         }
         if (readFallback != null) {
             names.add("the read fallback");
-            probes.add(limitDuration(readFallback.sendRead(PROBE)));
+            probes.add(sendProbe(readFallback::sendRead));
         }
         Futures.collectResults(probes).thenAccept(answers -> check.complete(compareAnswers(names, answers)));
         return check;
     }
 
-    private CompletableFuture<Response> limitDuration(CompletableFuture<Response> probe) {
-        CompletableFuture<Response> result = probe.exceptionally(error -> Response.getDefaultInstance());
+    /** Returns an empty response if {@code receiver} throws, fails or times out. */
+    private CompletableFuture<Response> sendProbe(RequestHandler receiver) {
+        CompletableFuture<Response> result = CompletableFuture.completedFuture(PROBE)
+                .thenCompose(receiver::handle)
+                .exceptionally(error -> Response.getDefaultInstance());
         Cancellable timer =
                 eventLoop.schedule(PROBE_TIMEOUT_NANOS, () -> result.complete(Response.getDefaultInstance()));
         return result.whenComplete((response, error) -> timer.cancel());
