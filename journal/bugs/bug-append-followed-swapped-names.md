@@ -69,3 +69,5 @@ a stepped clock and a leader of 0.3.0 by changing requests and replies.
 `DatabaseEntry.name_changes`, their Java methods, and the metadata key `varve.rename_count`. Each commit rewrites its database's list of up to eight entries of four integers.
 An append that finds an unknown schema, and a writer that opens on a table with a changed column or in a database with a restore, make one to four more reads. After a restore, each writer's first
 small append is sent twice. With a wrong clock, a valid append is refused for one read's duration after a swap, or with a leader of 0.3.0, for as long as the clock is behind. Speed was not measured.
+
+Release 0.5.0 replaced this with [another design](../column-binding.md).

@@ -53,3 +53,5 @@ Each has a test in `StalledExpiryTest` or `RemovalClockTest` that is expected to
 
 Six wire fields, none of them in a commit, and one for each stored tag. One more request, without store access, for a removal or a policy change whose first read took over 10 ms. If the caller's clock is behind, what was created within a reply's delay before the call counts as later.
 Without a position, a clock that is over a second behind keeps the versions of that lag.
+
+Release 0.5.0 replaced this with [another design](../conditional-removals.md).

@@ -43,3 +43,5 @@ The store's clock separates the runs only beyond its resolution and the toleranc
 
 **Cost.** No further request. The fields `epoch_clock` and `known_version` in a removal, and two in a manifest while a clock is wrong or has stepped since the takeover. A Java client updates a bounded map for each commit.
 A removal that waits for a failover now spares what was created within the lag of its caller's clock, if that lag is at most 2 s or the store has no clock. So it does for a period in which the leader's monotonic clock stood still, as in a suspended VM. Speed was not measured.
+
+Release 0.5.0 replaced this with [another design](../conditional-removals.md).

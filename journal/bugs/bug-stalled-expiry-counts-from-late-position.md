@@ -25,3 +25,5 @@ The shard time in a manifest cannot be used, because it omits the clock's stops,
 ## Cost
 
 A delayed expiry searches the manifests. After a reply that took over a second, or with a wrong clock, it can keep more versions than asked, and a tag deletion can be refused without effect.
+
+Release 0.5.0 replaced this with [another design](../conditional-removals.md).

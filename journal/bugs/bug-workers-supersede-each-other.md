@@ -31,3 +31,5 @@ A superseded run has no effect and needs no resolve, and its error now says to r
 ## Tests
 
 `OverlappingWorkersTest`. The case with resolves is expected to fail.
+
+Release 0.5.0 replaced this with [another design](../superseded.md).
