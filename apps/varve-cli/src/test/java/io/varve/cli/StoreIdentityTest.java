@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.varve.client.VarveClient;
+import io.varve.engine.identity.ClusterIdentity;
+import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.server.EmbeddedVarve;
 import io.varve.server.NodeOptions;
 import io.varve.server.NodeServer;
 import io.varve.server.StoreReader;
+import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.filesystem.FilesystemObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -145,6 +149,66 @@ class StoreIdentityTest {
         runBackup(moved).assertExitCode(0);
         assertThatThrownBy(() -> readClusterId(original)).hasMessageContaining("has moved");
         runBackup(original).assertExitCode(1);
+    }
+
+    @Test
+    void readerOfTheClusterRefusesCopyAndRetiredStore() throws IOException {
+        Path original = directory.resolve("original");
+        Path copy = directory.resolve("copy");
+        String clusterId = readClusterId(original);
+        copyDirectory(original, copy);
+        List<String> read = List.of("db", "list", "--store", copy.toUri().toString());
+        CommandResult.runCommand(read).assertExitCode(0);
+        assertThat(CommandResult.runCommand(read, "--cluster-id", clusterId)
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("It is a copy");
+
+        try (ObjectStore store = new FilesystemObjectStore(original);
+                StoreReader reader = StoreReader.open(store);
+                VarveClient client = VarveClient.builder()
+                        .handler(reader)
+                        .timeout(Duration.ofSeconds(5))
+                        .build()) {
+            assertThat(client.listDatabases()).isEmpty();
+
+            runStoreCommand("adopt", copy).assertExitCode(0);
+
+            assertThatThrownBy(client::listDatabases).hasMessageContaining("is retired");
+            assertThatThrownBy(() -> StoreReader.open(store)).hasMessageContaining("has moved");
+        }
+        CommandResult.runCommand(read, "--cluster-id", clusterId).assertExitCode(0);
+    }
+
+    /** A backup of release 0.3.0 is continued only if the store is known to be older than it. */
+    @Test
+    void upgradeKeepsTheWriteTimeOfTheClusterObject() {
+        Path path = directory.resolve("original");
+        readClusterId(path);
+        try (ObjectStore store = new FilesystemObjectStore(path);
+                SystemEnvironment environment = new SystemEnvironment("test", 1, 1)) {
+            ClusterIdentity.updateFooter(
+                            ClusterIdentity.read(store, environment)
+                                    .join()
+                                    .orElseThrow()
+                                    .newClient(store, environment),
+                            footer -> CompletableFuture.completedFuture(
+                                    footer.toBuilder().clearIdentity().build()))
+                    .join();
+            Instant writeTime = FingerprintedStore.readWriteTime(store, ClusterIdentity.KEY)
+                    .join()
+                    .orElseThrow();
+
+            readClusterId(path);
+
+            assertThat(ClusterIdentity.read(store, environment)
+                            .join()
+                            .orElseThrow()
+                            .footer()
+                            .getIdentity()
+                            .getLegacyWriteTimeMs())
+                    .isEqualTo(writeTime.toEpochMilli());
+        }
     }
 
     @Test

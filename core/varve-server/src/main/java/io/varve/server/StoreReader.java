@@ -1,9 +1,12 @@
 package io.varve.server;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import io.varve.engine.block.BlockStore;
 import io.varve.engine.flow.MemoryPool;
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.identity.StoreAdmission;
 import io.varve.engine.index.IndexCache;
 import io.varve.engine.shard.Shard;
 import io.varve.engine.shard.ShardContext;
@@ -65,8 +68,13 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
     private final BlockReader blockReader;
     private final ConcurrencyLimiter readLimiter;
 
-    private StoreReader(ObjectStore objectStore, SystemEnvironment environment, ClusterIdentity identity) {
+    /** R42: the store has the id of its original until it is adopted or forked, but not that cluster's later commits. */
+    private final boolean isCopy;
+
+    private StoreReader(
+            ObjectStore objectStore, SystemEnvironment environment, ClusterIdentity identity, String fingerprint) {
         this.environment = environment;
+        isCopy = !StoreAdmission.matchesFingerprint(identity.footer().getIdentity(), fingerprint);
         readLimiter = new ConcurrencyLimiter(MAX_RUNNING_READ_COUNT, environment.newEventLoop());
         NodeOptions options = NodeOptions.DEFAULT;
         store = identity.newClient(
@@ -86,7 +94,7 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
         blockReader = new BlockReader(new BlockStore(store), options.blockCacheBytes(), context.memoryPool());
     }
 
-    /** Opens a reader, or throws {@link IllegalArgumentException} if no node has initialized {@code store}. */
+    /** Opens a reader, or throws {@link IllegalArgumentException} if no node has initialized {@code store}, or its cluster has moved. */
     public static StoreReader open(ObjectStore store) {
         return open(store, Startup.TIMEOUT);
     }
@@ -103,7 +111,15 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                             timeout)
                     .orElseThrow(() -> new IllegalArgumentException(
                             "The store holds no Varve cluster: the object 'cluster' does not exist"));
-            return new StoreReader(store, environment, identity);
+            String successorUri = identity.footer().getIdentity().getSuccessorUri();
+            checkArgument(successorUri.isEmpty(), "The cluster has moved from this store to '%s'", successorUri);
+            String fingerprint = Startup.awaitResult(
+                    Startup.retryStep(
+                            environment.newEventLoop(),
+                            () -> StoreAdmission.readFingerprint(store),
+                            MAX_STARTUP_ATTEMPT_COUNT),
+                    timeout);
+            return new StoreReader(store, environment, identity, fingerprint);
         } catch (RuntimeException e) {
             environment.close();
             throw e;
@@ -117,6 +133,16 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
             return refuseRequest(
                     FailureCode.WRONG_CLUSTER,
                     "The store reader has cluster id " + getClusterId() + "; expected " + expectedId);
+        }
+        // A request that names a node verifies the store by that node's record.
+        if (isCopy
+                && !expectedId.isEmpty()
+                && !request.getReceiver().getIsLearned()
+                && request.getReceiver().getNodeId().isEmpty()) {
+            return refuseRequest(
+                    FailureCode.WRONG_CLUSTER,
+                    "The store lacks the fingerprint of cluster " + expectedId
+                            + ". It is a copy, or its objects were rewritten and it needs 'varve store adopt'");
         }
         CompletableFuture<Response> result = dispatchRequest(request.toBuilder()
                 .setReceiver(request.getReceiver().toBuilder().setClusterId(getClusterId()))

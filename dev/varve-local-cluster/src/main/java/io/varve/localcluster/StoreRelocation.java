@@ -43,7 +43,11 @@ final class StoreRelocation {
                         isCopy
                                 ? StoreAdoption.forkStore(store, uri.toString(), environment)
                                 : StoreAdoption.adoptStore(
-                                        store, uri.toString(), /* allowsRollback= */ false, environment));
+                                        store,
+                                        uri.toString(),
+                                        new StoreAdoption.Options(
+                                                /* allowsRollback= */ false, /* ignoresUnreachable= */ true),
+                                        environment));
             }
         }
     }

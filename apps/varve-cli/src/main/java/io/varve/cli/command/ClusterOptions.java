@@ -9,6 +9,7 @@ import io.varve.protocol.Requests;
 import io.varve.protocol.Transport;
 import io.varve.protocol.grpc.GrpcTransport;
 import io.varve.protocol.runtime.SystemEnvironment;
+import io.varve.protocol.v1.NodeIdentity;
 import io.varve.protocol.v1.Request;
 import io.varve.protocol.v1.Response;
 import io.varve.server.StoreReader;
@@ -100,15 +101,14 @@ public final class ClusterOptions {
         if (!clusterId.isEmpty()) {
             try (ObjectStore store = opener.get();
                     StoreReader reader = StoreReader.open(store, timeout)) {
-                String actual = reader.handle(Requests.newProbe(List.of()))
-                        .join()
-                        .getCluster()
-                        .getClusterId();
+                Response status = reader.handle(Requests.newProbe(List.of()).toBuilder()
+                                .setReceiver(NodeIdentity.newBuilder().setClusterId(clusterId))
+                                .build())
+                        .join();
                 Preconditions.checkState(
-                        actual.equals(clusterId),
-                        "The store has cluster id %s, but --cluster-id is %s",
-                        actual,
-                        clusterId);
+                        !status.hasFailure(),
+                        "Cannot confirm that the store is that of --cluster-id. %s",
+                        status.getFailure().getMessage());
             }
         }
     }

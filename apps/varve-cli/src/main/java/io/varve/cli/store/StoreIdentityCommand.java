@@ -19,8 +19,8 @@ import picocli.CommandLine.Option;
 
 /** The commands that declare which cluster a store holds. */
 abstract class StoreIdentityCommand extends Subcommand {
-    /** Covers several waits for the heartbeats of a large cluster. A store that refuses a write is retried until then. */
-    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    /** An adoption lists both stores, which takes hours for the largest. */
+    private static final Duration TIMEOUT = Duration.ofDays(1);
 
     @Option(
             names = "--store",
@@ -45,7 +45,7 @@ abstract class StoreIdentityCommand extends Subcommand {
                         uri -> getInvocation()
                                 .printMessage(
                                         "The cluster has used '" + uri
-                                                + "', which did not answer. If that store still exists, run this command again when it answers."));
+                                                + "', which did not answer. If it is a log store that still exists, run this command again when it answers."));
         printResult(new Fields()
                 .add("cluster_id", HexFormat.of().toHexDigits(report.clusterId()))
                 .add("retired_stores", report.retiredUris())
@@ -62,9 +62,16 @@ abstract class StoreIdentityCommand extends Subcommand {
                 description = "Continues although the old store has later commits than this copy. They are discarded.")
         private boolean allowsRollback;
 
+        @Option(
+                names = "--ignore-unreachable",
+                description =
+                        "Continues although the old store does not answer. You must then keep nodes from running on it.")
+        private boolean ignoresUnreachable;
+
         @Override
         CompletableFuture<StoreAdoption.Report> changeIdentity(ObjectStore store, String uri, Environment environment) {
-            return StoreAdoption.adoptStore(store, uri, allowsRollback, environment);
+            return StoreAdoption.adoptStore(
+                    store, uri, new StoreAdoption.Options(allowsRollback, ignoresUnreachable), environment);
         }
     }
 

@@ -7,7 +7,6 @@ import io.varve.engine.format.StoreIdentity;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.identity.StoreAdmission;
 import io.varve.engine.store.StoreLocation;
-import io.varve.storage.ByteRange;
 import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ObjectStore;
 import java.time.Instant;
@@ -41,11 +40,7 @@ record BackupSource(
                             (location, time) ->
                                     new BackupSource(cluster.clusterId(), location, List.of(), location, time));
         }
-        String key = FingerprintedStore.FINGERPRINT_KEY;
-        return store.get(key, ByteRange.all())
-                .thenCompose(stored -> stored.isPresent()
-                        ? FingerprintedStore.readFingerprint(store, key)
-                        : CompletableFuture.completedFuture(""))
+        return StoreAdmission.readFingerprint(store)
                 .thenApply(fingerprint -> describeAdmittedStore(identity, path, fingerprint));
     }
 

@@ -16,7 +16,6 @@ import io.varve.engine.store.ObjectFormat;
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
-import io.varve.engine.store.StoreClock;
 import io.varve.engine.store.StoreLocation;
 import io.varve.engine.store.ZoneOpener;
 import io.varve.engine.stream.StreamLayout;
@@ -29,7 +28,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,11 +50,6 @@ public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String 
 
     public int shardCount() {
         return footer.getShardCount();
-    }
-
-    /** Returns zero if a restore or a release before 0.4.0 created the cluster. */
-    public long creationTimeMillis() {
-        return footer.getCreationTimeMs();
     }
 
     /** Returns the id that nodes report. After a fork, it differs from the one in {@link #format}. */
@@ -191,35 +184,18 @@ public record ClusterIdentity(ObjectFormat format, ClusterFooter footer, String 
                 .thenApply(root -> root.orElseThrow(() -> new MissingObjectException(key)))
                 .thenCompose(root -> root.hasHadLeader()
                         ? CompletableFuture.completedFuture(null)
-                        : createObjects(
-                                new StoreClient(store, root.format(), environment),
-                                shardCount,
-                                readLowestClock(client)));
+                        : createObjects(new StoreClient(store, root.format(), environment), shardCount));
     }
 
     /** Roots and revision records are created first, so that the absence of one in an initialized store is an error. */
-    private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount, long creationTimeMillis) {
-        ByteString footer = newFooter(client.getFormat(), shardCount)
-                .setCreationTimeMs(creationTimeMillis)
-                .build()
-                .toByteString();
+    private static CompletableFuture<Void> createObjects(StoreClient client, int shardCount) {
+        ByteString footer = newFooter(client.getFormat(), shardCount).build().toByteString();
         ByteBuffer object = client.getFormat().encodeObject(KEY, ObjectType.CLUSTER, List.of(), footer);
         return Futures.collectResults(IntStream.range(0, shardCount)
                         .mapToObj(shard -> new ShardLog(client, shard).createShard())
                         .toList())
                 .thenCompose(ignored -> client.createObject(KEY, object, Priority.FOREGROUND))
                 .thenAccept(token -> {});
-    }
-
-    /** A creation time in the future would make the request ids of correct clocks uncertain. */
-    private static long readLowestClock(StoreClient client) {
-        Environment environment = client.getEnvironment();
-        StoreClock.Offset offset = client.getStoreClock().getOffset();
-        return Math.min(
-                environment.currentTimeMillis(),
-                offset == null
-                        ? Long.MAX_VALUE
-                        : TimeUnit.NANOSECONDS.toMillis(environment.nanoTime()) + offset.maxMillis());
     }
 
     private static ClusterIdentity decodeIdentity(StoredObject object) {

@@ -1,6 +1,7 @@
 package io.varve.engine.identity;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.varve.engine.format.ClusterFooter;
 import io.varve.engine.format.StoreIdentity;
 import io.varve.engine.format.ZonesFooter;
 import io.varve.engine.store.Priority;
@@ -26,6 +27,13 @@ import java.util.regex.Pattern;
 record LegacyLocations(Map<String, String> urisByKey) {
     private static final String KEY_PREFIX = "locations/";
     private static final Pattern KEY = Pattern.compile(KEY_PREFIX + "[0-9a-f]{16}");
+
+    /** Returns the identity in {@code footer}, or else the initial one. */
+    static CompletableFuture<StoreIdentity> readIdentity(StoreClient store, ClusterFooter footer) {
+        return footer.hasIdentity()
+                ? CompletableFuture.completedFuture(footer.getIdentity())
+                : readInitialIdentity(store);
+    }
 
     /** Returns the identity that a store of an earlier release starts from. Its {@code cluster} object must be unchanged. */
     static CompletableFuture<StoreIdentity> readInitialIdentity(StoreClient store) {

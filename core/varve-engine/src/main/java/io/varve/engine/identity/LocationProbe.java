@@ -57,8 +57,15 @@ final class LocationProbe {
                 .thenCompose(results -> store.deleteObjects(List.of(key)).thenApply(ignored -> results));
     }
 
+    static List<String> selectUris(List<Result> results, Target target) {
+        return results.stream()
+                .filter(result -> result.target == target)
+                .map(Result::uri)
+                .toList();
+    }
+
     static boolean containsThisStore(List<Result> results) {
-        return results.stream().anyMatch(result -> result.target == Target.THIS_STORE);
+        return !selectUris(results, Target.THIS_STORE).isEmpty();
     }
 
     private static CompletableFuture<Result> probeLocation(StoreClient store, String uri, String key) {

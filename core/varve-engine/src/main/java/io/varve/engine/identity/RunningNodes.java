@@ -1,5 +1,7 @@
 package io.varve.engine.identity;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.varve.engine.store.ObjectType;
 import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
@@ -20,6 +22,17 @@ final class RunningNodes {
     private static final int OBSERVED_HEARTBEAT_COUNT = 2;
 
     private RunningNodes() {}
+
+    /** Fails with a message that ends in {@code advice} if a node runs on {@code store}, whose URI is {@code uri}. */
+    static CompletableFuture<Void> requireNone(StoreClient store, String uri, String advice) {
+        return findNodeIds(store)
+                .thenAccept(nodeIds -> checkState(
+                        nodeIds.isEmpty(),
+                        "The nodes %s are running on the store '%s'; stop them first. %s",
+                        nodeIds,
+                        uri,
+                        advice));
+    }
 
     /** Returns the ids of the nodes whose records advance. It waits only if the store has a record, and misses a paused node. */
     static CompletableFuture<Set<String>> findNodeIds(StoreClient store) {

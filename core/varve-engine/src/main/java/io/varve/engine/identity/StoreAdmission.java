@@ -11,6 +11,8 @@ import io.varve.engine.store.StoreClient;
 import io.varve.engine.store.StoreLocation;
 import io.varve.engine.stream.ZonalLog;
 import io.varve.protocol.runtime.Environment;
+import io.varve.storage.ByteRange;
+import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -64,6 +66,14 @@ public final class StoreAdmission {
         return ClusterIdentity.read(store, environment)
                 .thenCompose(cluster ->
                         admitNode(store, environment, cluster.orElseThrow().format(), uri));
+    }
+
+    /** Reads the fingerprint of an admitted {@code store} without a write. It is empty if the store has none. */
+    public static CompletableFuture<String> readFingerprint(ObjectStore store) {
+        String key = FingerprintedStore.FINGERPRINT_KEY;
+        return store.get(key, ByteRange.all())
+                .thenCompose(stored ->
+                        stored.isPresent() ? FingerprintedStore.readFingerprint(store, key) : completedFuture(""));
     }
 
     /** Returns whether {@code identity} records {@code fingerprint}. A wrapper of an adapter can hide it, and make either empty. */

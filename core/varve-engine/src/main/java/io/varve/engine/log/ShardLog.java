@@ -85,7 +85,7 @@ public record ShardLog(StoreClient store, int shard) {
                 }));
     }
 
-    private static RootFooter parseRootFooter(Footer footer) {
+    static RootFooter parseRootFooter(Footer footer) {
         RootFooter message = footer.parse(
                 footer.type() == ObjectType.MULTI_KEY_ROOT ? footer.type() : ObjectType.ROOT, RootFooter.parser());
         int extraKeyCount = message.getLegacyCheckpoint().getExtraKeyCount();
@@ -145,9 +145,17 @@ public record ShardLog(StoreClient store, int shard) {
     }
 
     Root decodeRoot(StoredObject object) {
+        return decodeRoot(object, /* acceptsRetired= */ false);
+    }
+
+    Root decodeRoot(StoredObject object, boolean acceptsRetired) {
         String key = getRootKey();
         Footer footer = store.getFormat().decodeFooter(key, object);
         RootFooter message = parseRootFooter(footer);
+        if (message.getIsRetired() && !acceptsRetired) {
+            throw new CorruptObjectException(
+                    key, "is retired, because the cluster has moved to another store with 'varve store adopt'");
+        }
         ByteBuffer bytes = object.bytes();
         ByteBuffer body = bytes.slice(bytes.position(), (int) Math.min(bytes.remaining(), footer.bodySize()));
         ByteString manifest = ObjectFormat.verifyRange(key, body, footer.bodySize(), message.getBodyChecksum());

@@ -36,7 +36,7 @@ public record ShardMigration(ShardLog log, Streams streams) {
 
     /** Damage stops only its own shard, as it did before the upgrade, so it does not fail the future. */
     public CompletableFuture<Void> migrateShard() {
-        return skipDamage(swapAndRecordRoot());
+        return skipDamage(log, swapAndRecordRoot());
     }
 
     private CompletableFuture<Void> swapAndRecordRoot() {
@@ -48,7 +48,7 @@ public record ShardMigration(ShardLog log, Streams streams) {
                     }
                     return stored.formatVersion() == ObjectFormat.FORMAT_VERSION
                             ? record.raiseTo(log, root, Priority.FOREGROUND).thenAccept(isRecorded -> {})
-                            : skipDamage(sealLog(root))
+                            : skipDamage(log, sealLog(root))
                                     .thenCompose(ignored -> log.swapRoot(root.withNextRevision(), Priority.FOREGROUND))
                                     .thenCompose(swapped -> swapAndRecordRoot());
                 }));
@@ -65,7 +65,7 @@ public record ShardMigration(ShardLog log, Streams streams) {
                 .thenApply(stored -> stored.orElseThrow(() -> new MissingObjectException(key)));
     }
 
-    private CompletableFuture<?> sealLog(Root root) {
+    CompletableFuture<?> sealLog(Root root) {
         LogExtent extent = root.findOpenExtent();
         LegacyPosition legacyStart = root.legacyCheckpoint();
         if (extent != null) {
@@ -80,12 +80,12 @@ public record ShardMigration(ShardLog log, Streams streams) {
                 : new LegacyWalk(log, legacyStart, section -> false).sealLog();
     }
 
-    private CompletableFuture<Void> skipDamage(CompletableFuture<?> step) {
+    static CompletableFuture<Void> skipDamage(ShardLog log, CompletableFuture<?> step) {
         return step.<Void>thenApply(ignored -> null).exceptionallyCompose(error -> {
             if (!(Futures.unwrapCause(error) instanceof CorruptObjectException damage)) {
                 return CompletableFuture.failedFuture(error);
             }
-            LOGGER.warn("Shard {} needs a repair after the upgrade: {}", log.shard(), damage.getMessage());
+            LOGGER.warn("Shard {} needs a repair: {}", log.shard(), damage.getMessage());
             return CompletableFuture.completedFuture(null);
         });
     }

@@ -22,4 +22,8 @@ public record StreamOptions(
     /** The options of a process that only reads. */
     public static final StreamOptions READ_ONLY = new StreamOptions(
             WritePolicy.SERIAL, Duration.ofMinutes(1), Duration.ofMinutes(1), List.of(), Integer.MAX_VALUE, true);
+
+    /** The options of a process that seals streams, and has none of its own. */
+    public static final StreamOptions SEALING = new StreamOptions(
+            WritePolicy.SERIAL, Duration.ofMinutes(1), Duration.ofMinutes(1), List.of(), Integer.MAX_VALUE, false);
 }

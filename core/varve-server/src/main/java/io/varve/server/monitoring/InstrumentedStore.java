@@ -19,6 +19,7 @@ import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import io.varve.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -91,12 +92,17 @@ final class InstrumentedStore extends ForwardingObjectStore implements ZoneOpene
         byteCounts = shared.byteCounts;
     }
 
-    /** Returns a zonal store whose requests count in the same metrics. */
     @Override
     public CompletableFuture<String> readFingerprint(String key) {
         return FingerprintedStore.readFingerprint(store, key);
     }
 
+    @Override
+    public CompletableFuture<Optional<Instant>> readWriteTime(String key) {
+        return FingerprintedStore.readWriteTime(store, key);
+    }
+
+    /** Returns a zonal store whose requests count in the same metrics. */
     @Override
     public ObjectStore openZone(String uri) {
         return new InstrumentedStore(ZoneOpener.forStore(store).openZone(uri), "Log store '" + uri + "': ", this);

@@ -39,6 +39,7 @@ class AmbiguousZoneOwnerTest {
     void erasureCompletesAfterAddressChangeWithAdoption() {
         fixture.copyStore("production", "moved");
         fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
+        fixture.ignoresUnreachable = true;
         fixture.adoptStore("moved");
 
         assertErased(startErasure("b", "moved"));
@@ -143,7 +144,7 @@ class AmbiguousZoneOwnerTest {
     private List<String> readTokens() {
         return Stream.of("production", "copy", ZONES[0], ZONES[1], ZONES[2])
                 .flatMap(uri -> fixture.listKeys(uri).stream()
-                        .filter(key -> !key.startsWith("shards/") && !key.startsWith("log/"))
+                        .filter(key -> !key.startsWith("probe/") && !key.startsWith("log/"))
                         .map(key -> uri + key + fixture.readObject(uri, key).token()))
                 .toList();
     }

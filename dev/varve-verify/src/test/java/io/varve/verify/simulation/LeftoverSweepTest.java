@@ -86,6 +86,7 @@ class LeftoverSweepTest implements Scenario {
         assertThat(findSecrets(ZONES)).isNotEmpty();
 
         fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
+        fixture.ignoresUnreachable = true;
         assertThatThrownBy(() -> fixture.adoptStore("saved")).hasMessageContaining("has used the log stores");
 
         fixture.allowsRollback = true;

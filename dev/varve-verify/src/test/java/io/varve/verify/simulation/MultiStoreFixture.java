@@ -50,6 +50,8 @@ final class MultiStoreFixture {
     /** Applies to later adoptions. */
     boolean allowsRollback;
 
+    boolean ignoresUnreachable;
+
     /** Wraps the main store of later nodes. */
     UnaryOperator<ObjectStore> storeWrapper = UnaryOperator.identity();
 
@@ -137,7 +139,10 @@ final class MultiStoreFixture {
 
     CompletableFuture<StoreAdoption.Report> startAdoption(SimulatedProcess process, String uri) {
         return StoreAdoption.adoptStore(
-                new MainStore(process, uri), reportedUri.apply(uri), allowsRollback, process.getEnvironment());
+                new MainStore(process, uri),
+                reportedUri.apply(uri),
+                new StoreAdoption.Options(allowsRollback, ignoresUnreachable),
+                process.getEnvironment());
     }
 
     StoreAdoption.Report forkStore(String uri) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.client.VarveClient;
 import io.varve.simulator.FaultKind;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** R42: a node starts only at a location that its store has recorded, so one cluster id belongs to one store. */
@@ -94,8 +96,10 @@ class StoreUriTest implements Scenario {
         copyStoppedStore("moved");
         fixture.fingerprintUri = uri -> "production";
         fixture.getStore("production").getFaults().addRule(FaultKind.OUTAGE, request -> 0, request -> true);
+        assertThatThrownBy(() -> fixture.adoptStore("moved")).hasMessageContaining("--ignore-unreachable");
         assertRefused("moved", "is not a location");
 
+        fixture.ignoresUnreachable = true;
         assertThat(fixture.adoptStore("moved").unreachableUris()).containsExactly("production");
 
         assertThat(startNode("moved")).isEqualTo(clusterId);
@@ -121,6 +125,7 @@ class StoreUriTest implements Scenario {
 
         assertRefused("moved", "has moved from this store to 'production'");
         assertThat(startNode("production")).isEqualTo(clusterId);
+        fixture.commitToAll(client);
     }
 
     @Test
@@ -170,6 +175,91 @@ class StoreUriTest implements Scenario {
 
         assertThatThrownBy(() -> fixture.adoptStore("staging"))
                 .hasMessageContaining("are running on the store 'moved'");
+    }
+
+    @Test
+    void pausedNodeOfOldStoreCommitsNothingAfterAdoption() {
+        verifyPausedNode(fixture, node, client);
+    }
+
+    @Test
+    void pausedZonalNodeOfOldStoreCommitsNothingAfterAdoption() {
+        MultiStoreFixture zonal = new MultiStoreFixture();
+        RunningNode paused = zonal.startNode("a", "production", "zone-a", "zone-b", "zone-c");
+        verifyPausedNode(zonal, paused, zonal.createDatabases("a:7400"));
+    }
+
+    private static void verifyPausedNode(MultiStoreFixture stores, RunningNode paused, VarveClient oldClient) {
+        stores.commitToAll(oldClient);
+        stores.runSeconds(1);
+        paused.process().getEnvironment().pause();
+        stores.runSeconds(1);
+        stores.copyStore("production", "moved");
+        stores.adoptStore("moved");
+
+        CompletableFuture<?> waitingCommit = MultiStoreFixture.startCommit(oldClient, "tenant0");
+        stores.environment.runFor(Duration.ofMillis(50));
+        paused.process().getEnvironment().resume();
+
+        assertThat(stores.awaitFailure(waitingCommit)).isNotNull();
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(stores.awaitFailure(MultiStoreFixture.startCommit(oldClient, "tenant" + attempt)))
+                    .isNotNull();
+            assertThat(stores.awaitFailure(oldClient.getDatabase("tenant0").getSnapshotAsync()))
+                    .isNotNull();
+            stores.runSeconds(10);
+        }
+        stores.startNode("b", "moved");
+        assertThat(stores.readVersions("b:7400")).containsOnly(1L);
+    }
+
+    @Test
+    void adoptionRefusesCopyThatLacksACommitBeyondTheStreamRecord() {
+        fixture.runSeconds(5);
+        fixture.getStore("production")
+                .getFaults()
+                .addRule(
+                        FaultKind.OUTAGE,
+                        request -> 0,
+                        request -> node.process().isAlive() && request.key().matches("streams/[0-9a-f]{16}"));
+        fixture.copyStore("production", "staging");
+        fixture.environment.await(MultiStoreFixture.startCommit(client, "tenant0"));
+        node.process().kill();
+
+        assertThatThrownBy(() -> fixture.adoptStore("staging")).hasMessageContaining("lacks the current 'log/");
+    }
+
+    @Test
+    void adoptionOfIncompleteCopySucceedsAfterAnotherPass() {
+        fixture.commitToAll(client);
+        fixture.runSeconds(10);
+        copyStoppedStore("moved");
+        fixture.getStore("moved")
+                .getObjects()
+                .delete(fixture.listKeys("moved").stream()
+                        .filter(key -> key.contains("/pack/"))
+                        .toList())
+                .join();
+        assertThatThrownBy(() -> fixture.adoptStore("moved")).hasMessageContaining("/pack/");
+        assertRefused("moved", "is not a location");
+
+        fixture.copyStore("production", "moved");
+        fixture.adoptStore("moved");
+
+        assertThat(startNode("moved")).isEqualTo(clusterId);
+        fixture.commitToAll(client);
+        assertThat(fixture.readVersions("a:7400")).containsOnly(2L);
+    }
+
+    @Test
+    void retiredStoreCanBeForked() {
+        copyStoppedStore("moved");
+        fixture.adoptStore("moved");
+
+        fixture.forkStore("production");
+
+        assertThat(startNode("production")).isNotEqualTo(clusterId);
+        fixture.commitToAll(fixture.newClientBuilder("a:7400").build());
     }
 
     @Test

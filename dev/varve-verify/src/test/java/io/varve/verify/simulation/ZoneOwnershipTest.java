@@ -229,6 +229,7 @@ class ZoneOwnershipTest implements Scenario {
         fixture.getStore("production")
                 .getFaults()
                 .addRule(FaultKind.OUTAGE, request -> 0, request -> fixture.environment.nanoTime() < endNanos);
+        fixture.ignoresUnreachable = true;
         assertThat(fixture.adoptStore("moved").unreachableUris()).containsExactly("production");
         fixture.runSeconds(20);
 
