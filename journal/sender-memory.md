@@ -46,6 +46,7 @@ The first version still broke the simulation, whose pools of 32 KiB made every r
 
 Two paths never reached that reservation. An HTTP request had to fit beside its own body, which is now released after the parse. And a gRPC message that the node could not even assemble ended its stream, which the client took for an uncertain attempt.
 The node now announces its limit in a response header, and the Java and Python clients refuse a larger request themselves.
+On real nodes with 128 MiB, Python's commits of 20 and 56 MiB failed with `TOO_LARGE` within half a second, with and without a key, and those of up to 12 MiB succeeded.
 
 ## Cost
 

@@ -27,7 +27,9 @@ Placement decides only when a leader changes, so no promise depends on this.
 ## Results
 
 In virtual time (`PartialStoreLossTest`), both expected failures pass unchanged. With two of three nodes unable to write index files, packs, roots or all of them, the third leads every shard within 45 s. No shard moves in the next 70 s, and no commit takes a second.
-The cases in which no shard may move still pass. It has not run on real processes.
+The cases in which no shard may move still pass.
+
+On three real nodes, two of which got status 403 for every write of an index file, the third led all 12 shards after 26 s. All 2,208 commits succeeded, and the slowest took 110 ms (one run).
 
 ## Limits
 
