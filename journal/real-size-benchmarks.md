@@ -1,0 +1,67 @@
+# Benchmarks with blocks of the real size
+
+## The problem
+
+The intended load has blocks of 64 KB to 4 MB, and `fleet` has almost none of that size. A profile of `fleet --block-size 65536` also showed four things that the benchmark hid:
+
+- Its trace spans are unusually cheap to decompress: 30 µs for 64 KiB, against 459 µs for JSON lines, on a Xeon.
+- It never expired a version, so it never paid for repacking.
+- It left every key outside Varve's main directories out of the bill, to exclude its own reference requests. That also excluded the marker of R30, whose checks can become listings.
+- It ran R30 against a simulator with Amazon's latencies, although R30 never runs on Amazon's default endpoint.
+
+## The baseline
+
+Commit `bdd47bc8` has the engine of release 0.4.0 and the new benchmarks. Compare later releases with it, alternately and with equal options. It differs from the release in two settings
+only: the URI parameter `managed=true` and the node option `--index-cache-bytes`. Neither changes a default.
+
+The machine was a fresh 32-core AMD EPYC virtual machine with 128 GiB and OpenJDK 17.0.15, which ran nothing else. Its host withheld 4 to 264 CPU seconds from each pair of runs.
+The four modes alternated. Each run is `bin/varve bench fleet --block-size 65536 --rate 8000 --duration 60s`, with the default warm-up of 30 s and a random seed.
+
+| Further options | p50 ms | p99 ms | Slowest, ms | One write, ms | USD/M | Node µs | Store bytes | Listings a commit |
+|---|---|---|---|---|---|---|---|---|
+| None | 73.0 | 119.0 | 172 | 104.1 | 1.284 | 891 | 2.260 | 0.003 |
+| | 72.6 | 117.1 | 172 | 103.6 | 1.284 | 890 | 2.261 | 0.003 |
+| | 72.8 | 117.6 | 166 | 103.6 | 1.284 | 890 | 2.260 | 0.003 |
+| `--content json --precompressed` | 73.2 | 120.9 | 206 | 105.9 | 1.284 | 1,262 | 2.260 | 0.003 |
+| | 73.5 | 119.5 | 184 | 108.3 | 1.279 | 1,313 | 2.260 | 0.003 |
+| | 74.4 | 123.5 | 195 | 106.9 | 1.282 | 1,339 | 2.260 | 0.003 |
+| `--custom-endpoint` | 99.8 | 145.7 | 211 | 106.4 | 2.399 | 943 | 2.279 | 0.195 |
+| | 99.5 | 148.5 | 224 | 105.0 | 2.513 | 960 | 2.280 | 0.219 |
+| | 102.1 | 151.2 | 225 | 106.7 | 2.480 | 1,020 | 2.280 | 0.212 |
+| `--log-zones 3 --store-discards-bodies` | 20.7 | 44.1 | 87 | 104.7 | 1.502 | 1,099 | 4.173 | 0.003 |
+| | 21.6 | 41.2 | 90 | 106.2 | 1.502 | 1,139 | 4.169 | 0.004 |
+| | 20.7 | 35.6 | 71 | 106.7 | 1.503 | 1,096 | 4.176 | 0.004 |
+
+No request failed or was uncertain, no shard changed its leader, and each run verified about 659,000 versions without a violation. The generator's lateness had a p99 of at most 2.8 ms,
+and the simulator's overhead of at most 5.4 ms.
+
+**The marker nearly doubles the bill.** The earlier benchmark reported 1.32 to 1.34 USD for the mode that now costs 2.40 to 2.51. About 1.05 USD of that is listings: after one slow read of the marker,
+each check is a listing until the key rotates. `managed=true` is no gain. It only makes the benchmark run what a deployment on Amazon S3 has always run.
+
+## Decisions
+
+**`managed=true` needs exactly one endpoint.** Several endpoints are independent servers that an operator runs, and their markers also tie them together. So a benchmark on several simulators
+still reads markers. The parameter leaves the credentials alone, so that it cannot present a host's role to another server by accident.
+
+**Precompressed blocks are still unique.** A prototype sent the same 61 blocks again and again, and the verifier could then not tell a duplicate from another commit. Two zstd frames in a row would be unique, but a block is
+defined as one frame. So the generator puts a raw zstd block with a unique header before the compressed blocks of a template. Workers needed 3.6 to 3.9 cores for JSON that way, against 5.2 to 5.3 for spans that they compress.
+Most bytes do repeat, which would flatter only a store or a node that deduplicates parts of blocks.
+
+**The simulator discards bodies after 10 s, not at once.** Nodes read their own writes back, and workers read recent blocks. It never discards logs or indexes. The engine repeats a failed read, so the verifier
+presents a discarded object as absent, and then accepts the error only if it names a key that the simulator answered with 410. A lost object is still a violation. The zonal runs read 5,500 to 6,100 samples, and skipped 6,900 to 7,500.
+In this mode workers read only recent blocks, so the load has fewer reads from the store.
+
+**`steady` shrinks the cache, because it cannot grow the filters.** A 4 GiB heap reserves 307 MiB for filters, and a key takes 2.5 bytes. Ten times that on three nodes is 3.9 billion keys.
+
+| Option | Why not |
+|---|---|
+| A smaller heap | It also shrinks the memory for requests and blocks, and 128 MiB still needs 120 million keys |
+| Writing index files directly | It ties the benchmark to one storage format, so it could not compare releases |
+| A separate limit for the keys' filters | It would model the case best, but changes the engine of the baseline |
+| Keys in other databases | Keys sort by database, so the load would touch few of those filters |
+
+So `steady` commits 4 million keys to the load's own databases, measures their filters, and restarts the nodes with a smaller index cache. The ratio is right, but the cache is then too small for the databases' own entries too.
+Run it with `--filter-cache-ratio 0` as well, to separate that effect from deletion and reads.
+
+**Typed tables are truncated.** After a compaction, no worker knows the ids of its blocks. The verifier compares the sum of all rows' hashes with that of the commits since the last truncation. The first
+version truncated tables that did not exist yet, which created them without a schema, and half of the appends failed.
