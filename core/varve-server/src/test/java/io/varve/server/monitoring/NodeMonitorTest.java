@@ -8,6 +8,12 @@ import io.varve.client.Database;
 import io.varve.client.VarveClient;
 import io.varve.client.VersionConflictException;
 import io.varve.engine.shard.EngineOptions;
+import io.varve.protocol.Transport;
+import io.varve.protocol.grpc.GrpcTransport;
+import io.varve.protocol.security.Credentials;
+import io.varve.protocol.v1.FailureCode;
+import io.varve.protocol.v1.GetSnapshot;
+import io.varve.protocol.v1.Request;
 import io.varve.server.NodeServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +45,39 @@ class NodeMonitorTest {
     @AfterEach
     void closeCluster() {
         cluster.close();
+    }
+
+    @Test
+    void healthNamesAShardThatLacksAWitnessedPosition() throws Exception {
+        NodeServer node = cluster.startNode(EngineOptions.DEFAULT);
+        try (VarveClient client = cluster.connectClient(node);
+                Transport transport =
+                        GrpcTransport.forClient(Credentials.NONE.withToken(MonitoredCluster.TENANT_TOKEN))) {
+            client.createDatabase("acme/orders");
+            Request.Builder read =
+                    Request.newBuilder().setDatabase("acme/orders").setGetSnapshot(GetSnapshot.getDefaultInstance());
+            read.addWitnessedPositionsBuilder().setPosition(1000);
+
+            assertThat(transport
+                            .send(node.getAddress(), read.build(), MonitoredCluster.TIMEOUT.toNanos())
+                            .join()
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.HISTORY_LOST);
+
+            assertThat(cluster.scrapeMetrics(node)).containsEntry("varve_lost_history_shards", 1.0);
+            assertThat(cluster.sendGet(node, "/status/report", MonitoredCluster.OPERATOR_TOKEN)
+                            .body())
+                    .contains("Shard "
+                            + client.getClusterStatus().getShard("acme/orders").shard() + " lacks a log position");
+            cluster.waitUntilReady(node);
+            assertThat(client.getDatabase("acme/orders")
+                            .newCommit()
+                            .addBlock("events", CONTENT)
+                            .commit()
+                            .version())
+                    .isEqualTo(1);
+        }
     }
 
     @Test
