@@ -37,7 +37,9 @@ final class RuleMutations {
         assertThat(RuleMutation.readMutations())
                 .extracting(RuleMutation::rule)
                 .hasSameElementsAs(Stream.concat(
-                                IntStream.concat(IntStream.rangeClosed(1, 19), IntStream.of(30, 33, 34, 37))
+                                IntStream.concat(
+                                                IntStream.rangeClosed(1, 19),
+                                                IntStream.of(30, 33, 34, 37, 40, 42, 43, 44))
                                         .mapToObj(number -> "R" + number),
                                 IntStream.rangeClosed(1, 16).mapToObj(number -> "S" + number))
                         .toList());
