@@ -69,5 +69,10 @@ tests of the server then failed, which looked like a regression. Release 0.4.0 f
 | `DegradedNodeTest.outlierLosesItsShardsOnceAndRegainsThemAfterTheFault`, with a busy CPU | 11 |
 | `StandbyTest.newNodeAcceptsBusyShardsOnlyAfterItsWarmUp` | 8 |
 
-So compare the failure rates of two commits over many seeds before you blame one. In the second test, the node reports a slow host and half
-of its usual rate a second before its whole delay makes it an outlier, and only then does the wait for its eviction begin.
+So compare the failure rates of two commits over many seeds before you blame one.
+
+- In the first test, the second failover is no slower than the first. The slowest commit of either took 182 to 281 ms in 20 seeds, so the limit lies
+  inside the spread of an ordinary failover. Only a takeover with one round trip less would give it a margin.
+- In the second, the node reports a slow host and half of its usual rate a second before its whole delay makes it an outlier, and only then does the
+  wait for its eviction begin. Counting an overloaded node as degraded from those two reports passed 20 of 20 seeds. That change is not applied,
+  because it was not tested against cascades of evictions under load.

@@ -9,4 +9,5 @@ of `ControlCostTest`, so the earlier pass may have been chance.
 
 **Fix.** None. The later fixes stay, because they prevent lost commits.
 
-**Test.** `StabilityLimitsTest` has both limits as expected failures. `StabilityTest` keeps that seed's other checks, and all checks of the other seed.
+**Test.** Both limits were expected failures in release 0.4.0. Changes to the store requests of a node's start then moved the random sequence again,
+and seed 1 met both, although nothing had fixed the cause. So `StabilityTest` checks both limits on both seeds again, and may fail after another such change.

@@ -55,9 +55,6 @@ class StabilityTest {
     /** See {@link CpuModel}. */
     boolean hasCheapControl = true;
 
-    /** {@link StabilityLimitsTest} has the two limits that its seed misses. */
-    boolean checksMissedLimits;
-
     private FleetLoad load;
 
     private Work calmWork;
@@ -65,7 +62,6 @@ class StabilityTest {
     private long calmEpochCount;
 
     StabilityTest(int seed) {
-        checksMissedLimits = seed != StabilityLimitsTest.SEED;
         cluster = new VirtualCluster(seed, SHARD_COUNT);
         cluster.placementOptions = new PlacementOptions(NODE_COUNT, RATE / 6);
         streams = new StreamObserver(cluster);
@@ -166,11 +162,9 @@ class StabilityTest {
         softly.assertThat(streams.computeMaxReadRatio(killed))
                 .as("I4: bytes read of the stream")
                 .isLessThan(2);
-        if (checksMissedLimits) {
-            softly.assertThat(load.awaitPercentile(crash.commitMillis(), 100))
-                    .as("slowest commit")
-                    .isLessThan(1000);
-        }
+        softly.assertThat(load.awaitPercentile(crash.commitMillis(), 100))
+                .as("slowest commit")
+                .isLessThan(1000);
         softly.assertThat(load.awaitPercentile(crash.readMillis(), 100))
                 .as("slowest read")
                 .isLessThan(1000);
@@ -217,10 +211,7 @@ class StabilityTest {
     void slowNodeKeepsOnlyTheLoadThatItCanServe() {
         cpus.get(0).slowdown = 2.5;
 
-        long p99Millis = measureRecoveredP99(RECOVERY_SECONDS);
-        if (checksMissedLimits) {
-            checkP99(p99Millis);
-        }
+        checkRecovery(RECOVERY_SECONDS);
         softly.assertThat(streams.sealedProcesses).as("I2").isSubsetOf(cluster.getProcess(0));
         checkEpochs(SHARD_COUNT / NODE_COUNT);
     }
@@ -312,19 +303,11 @@ class StabilityTest {
     }
 
     private void checkRecovery(int seconds) {
-        checkP99(measureRecoveredP99(seconds));
-    }
-
-    private long measureRecoveredP99(int seconds) {
         runLoad("recovery", RATE, seconds);
         FleetLoad.Phase recovered = runLoad("recovered", RATE, 3);
         runLoad("recovered", RATE, 1);
         long p99Millis = load.awaitPercentile(recovered.commitMillis(), 99);
         System.out.printf("p99: %d ms, and %d ms when calm%n", p99Millis, calmP99Millis);
-        return p99Millis;
-    }
-
-    private void checkP99(long p99Millis) {
         softly.assertThat(p99Millis).as("I5: p99").isLessThan(2 * calmP99Millis);
     }
 }
