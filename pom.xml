@@ -365,6 +365,8 @@
           <version>3.10.3</version>
           <configuration>
             <protocVersion>${protobuf.version}</protocVersion>
+            <!-- The plugin keeps the classes of deleted messages, which would break the first build after an upgrade. -->
+            <outputDirectory>${project.build.directory}/generated-sources/protobuf-${project.version}</outputDirectory>
           </configuration>
           <executions>
             <execution>
