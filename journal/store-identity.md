@@ -24,7 +24,7 @@ Only the operator knows whether a copy is the cluster's continuation or a rehear
 | After an adoption or a fork, each leader sweeps its shard once, and erasures are incomplete until then | R43 |
 
 **Why R42 can replace the store id of R17.** The store id on the wire told a copy from the original. Now a copy runs only under another cluster id, or after an adoption, which
-stops the old store from admitting nodes. So the cluster id alone names one store. If the old store does not answer during the adoption, the command says so, that store loses
+retires the old store. So the cluster id alone names one store. If the old store does not answer, the adoption needs an option that says so. That store then still loses
 its zones, and a client that has used the new store detects it by its log positions. The exception is an exact image under the same URI, which 0.4.0 accepted too.
 
 **Why R18 is as safe as before.** A deletion needed a verified writer, or the owner's URI and fingerprint with the writer's host or its clean stop. The admission has already
@@ -45,7 +45,13 @@ The id in the trailers cannot change, because every object has it. So a fork's i
 | An old store of unknown location changes nothing at all in the zones | Unsafe. Release 0.3.0 recorded no owner, so the store may be the original with a paused writer, which only a seal stops. Such a store adds seals, which lose nothing, and writes or deletes nothing else |
 | Only the cluster id in a zone's owner | The old store of a move has that id too, and would delete segments that the new one needs. Hence the adoption ids |
 | Nodes delete every unknown stream in their own zones | An image on another host would delete the streams that the original has opened since. Only the adoption lists them, and records each as an ended stream, so the collector needs no new case |
-| Trust any adoption | One mistyped URI would retire the real store and discard its log. The command compares the stream records of both stores, and the zones, and needs `--roll-back` for a stale copy |
+| Trust any adoption | One mistyped URI would retire the real store and discard its log. The command compares both stores and checks the zones, and needs `--roll-back` for a stale copy |
+| Compare only the durable slots in the stream records | An independent test lost commits in three ways: a record that lagged before a crash, a second pass that stopped before the roots, and a block that was never copied. The roots and all keys are now compared |
+| Retire the old store in its `cluster` object alone, once its heartbeats have stopped | The same test paused a node during the move. It resumed, and acknowledged commits in the old store. The retirement now seals the streams and marks the roots, as the migration does |
+| Fence by a read of `cluster` whenever a node opens a stream | Not built. It adds a round trip to failovers, and a running reader would still answer from the old store. A mark in the root needs no further request, and stops both |
+| Only warn if the old store does not answer | A throttled store then left two live clusters with one id. The command now fails by default |
+| Readers need no check | With the store id gone, a reader with the cluster id answered from a copy. It now needs the fingerprint. It has no URI, so it accepts an exact image |
+| Probe another URI with one key | Two lists of a partitioned store can share all servers but one, and the result depended on the key's hash. The probe writes 32 keys for each further server |
 | Delete a discarded history's packs | Their names are log positions that this history has yet to reach, so a late delete could remove a real pack (R2). They are emptied by compare-and-swap. Uploads are deleted, after the leader has skipped their generations |
 | A new id for an old store is purely random | Its earlier backups would no longer restore under a database's own name. Half of the id is a hash of the other half and of the trailers' id |
 

@@ -13,10 +13,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /** Finds out which store a URI leads to. A copy has all objects of the original, but neither its metadata nor a new object. */
 final class LocationProbe {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The URI of a partitioned store lists its servers. This many keys almost certainly reach each. */
+    private static final int KEYS_PER_FURTHER_SERVER = 32;
 
     enum Target {
         THIS_STORE,
@@ -24,6 +28,7 @@ final class LocationProbe {
         COPY,
         /** An empty store, or that of an unrelated cluster. */
         UNRELATED,
+        /** No answer, or a partitioned store that shares some servers with this one, and so cannot be retired. */
         UNREACHABLE
     }
 
@@ -44,17 +49,28 @@ final class LocationProbe {
                 .thenCompose(ignored -> adapter.readFingerprint(key));
     }
 
-    /** Writes a temporary object to {@code store}, and looks for it at each of {@code uris}. */
+    /** Writes temporary objects to {@code store}, and looks for them at each of {@code uris}. */
     static CompletableFuture<List<Result>> probeLocations(StoreClient store, List<String> uris) {
         if (uris.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        String key = "probe/"
-                + HexFormat.of().toHexDigits(store.getEnvironment().getRandom().nextLong());
-        return store.createObject(key, ByteBuffer.allocate(1), Priority.FOREGROUND)
-                .thenCompose(ignored -> Futures.collectResults(
-                        uris.stream().map(uri -> probeLocation(store, uri, key)).toList()))
-                .thenCompose(results -> store.deleteObjects(List.of(key)).thenApply(ignored -> results));
+        String prefix = "probe/"
+                + HexFormat.of().toHexDigits(store.getEnvironment().getRandom().nextLong()) + "-";
+        long commaCount = uris.stream()
+                .mapToLong(
+                        uri -> uri.chars().filter(character -> character == ',').count())
+                .max()
+                .orElseThrow();
+        List<String> keys = LongStream.rangeClosed(0, KEYS_PER_FURTHER_SERVER * commaCount)
+                .mapToObj(index -> prefix + index)
+                .toList();
+        return Futures.collectResults(keys.stream()
+                        .map(key -> store.createObject(key, ByteBuffer.allocate(1), Priority.FOREGROUND))
+                        .toList())
+                .thenCompose(ignored -> Futures.collectResults(uris.stream()
+                        .map(uri -> probeLocation(store, uri, keys))
+                        .toList()))
+                .thenCompose(results -> store.deleteObjects(keys).thenApply(ignored -> results));
     }
 
     static List<String> selectUris(List<Result> results, Target target) {
@@ -68,12 +84,14 @@ final class LocationProbe {
         return !selectUris(results, Target.THIS_STORE).isEmpty();
     }
 
-    private static CompletableFuture<Result> probeLocation(StoreClient store, String uri, String key) {
+    private static CompletableFuture<Result> probeLocation(StoreClient store, String uri, List<String> keys) {
         CompletableFuture<Target> target = CompletableFuture.completedFuture(uri)
                 .thenApply(store::newZoneChild)
-                .thenCompose(other -> hasObject(other, key)
-                        .thenCompose(isFound -> isFound
-                                ? CompletableFuture.completedFuture(Target.THIS_STORE)
+                .thenCompose(other -> Futures.collectResults(
+                                keys.stream().map(key -> hasObject(other, key)).toList())
+                        .thenCompose(areFound -> areFound.contains(true)
+                                ? CompletableFuture.completedFuture(
+                                        areFound.contains(false) ? Target.UNREACHABLE : Target.THIS_STORE)
                                 : hasSameOrigin(other).thenApply(isCopy -> isCopy ? Target.COPY : Target.UNRELATED)))
                 .exceptionally(error -> Target.UNREACHABLE);
         store.getEventLoop().schedule(TIMEOUT_NANOS, () -> target.complete(Target.UNREACHABLE));

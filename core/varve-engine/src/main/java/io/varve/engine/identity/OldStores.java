@@ -67,7 +67,7 @@ final class OldStores {
         unreachableUris.addAll(LocationProbe.selectUris(results, LocationProbe.Target.UNREACHABLE));
         checkState(
                 options.ignoresUnreachable() || unreachableUris.isEmpty(),
-                "The cluster has used the stores %s, which did not answer, so its nodes may still run there. Run the command again, or pass --ignore-unreachable if no node will use those URIs for another store",
+                "The cluster has used the stores %s, which did not answer or share a server with this one, so its nodes may still run there. Run the command again, or pass --ignore-unreachable if no node will use those URIs for another store",
                 unreachableUris);
         return CompletableFuture.allOf(LocationProbe.selectUris(results, LocationProbe.Target.COPY).stream()
                 .filter(visitedUris::add)

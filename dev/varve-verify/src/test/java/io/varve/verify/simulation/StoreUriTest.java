@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.client.VarveClient;
 import io.varve.simulator.FaultKind;
+import io.varve.storage.ForwardingObjectStore;
+import io.varve.storage.ObjectStore;
+import io.varve.storage.WriteResult;
 import io.varve.verify.simulation.MultiStoreFixture.RunningNode;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -249,6 +253,28 @@ class StoreUriTest implements Scenario {
         assertThat(startNode("moved")).isEqualTo(clusterId);
         fixture.commitToAll(client);
         assertThat(fixture.readVersions("a:7400")).containsOnly(2L);
+    }
+
+    @Test
+    void uriThatSharesOnlySomeServersIsNeitherAnAliasNorRetired() {
+        RunningNode partitioned = fixture.startNode("b", "first,second");
+        fixture.stopNode(partitioned);
+        fixture.copyStore("first,second", "first,third");
+        fixture.fingerprintUri = uri -> "first,second";
+        ObjectStore oldList = fixture.getStore("first,second").getObjects();
+        fixture.storeWrapper = store -> new ForwardingObjectStore(store) {
+            @Override
+            public CompletableFuture<WriteResult> putIfAbsent(String key, ByteBuffer bytes) {
+                // The server with these keys is in both lists.
+                if (key.matches("probe/.*[02468]")) {
+                    oldList.putIfAbsent(key, bytes.duplicate()).join();
+                }
+                return super.putIfAbsent(key, bytes);
+            }
+        };
+
+        assertRefused("first,third", "is not a location");
+        assertThatThrownBy(() -> fixture.adoptStore("first,third")).hasMessageContaining("share a server");
     }
 
     @Test
