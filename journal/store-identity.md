@@ -75,3 +75,11 @@ The start-up probe listed its directory and discarded the result. It now require
 | A move in two passes revives erased objects | Reproduced: the copy kept packs and uploads of a database whose erasure was complete. The sweep removes them, and the erasure reads as incomplete until then. `LeftoverSweepTest.moveInTwoPassesRevivesNoErasedObject` |
 | A rehearsal deletes zonal segments once a move has deleted the original's `cluster` | Reproduced on processes of 0.4.0: the rehearsal deleted all 36 keys in the zones, and the moved store could not serve its ten commits. That inference is gone. `ZoneOwnershipTest.rehearsalAfterMoveDeletesNothing` |
 | `varve down --dir` on a copy uses the copied process ids | Not reproduced. A process counts only if its command line has a hash of the pid file's real path. `LocalClusterCommandsTest` now checks that on a copy |
+
+## Size and checks
+
+The product gained 2744 lines and lost 689, without the store id's removal from the clients. The tests gained 1479 and lost 511. I expected a net deletion. The inferences did go, but the two commands, the
+retirement, the sweep and the reading of what 0.4.0 recorded are larger than they were.
+
+Two earlier reproductions start a node on a copy, which is now refused. They pass with a `store fork` after the copy. Stores of 0.3.0 and 0.4.0 with a crashed zonal log were upgraded and rehearsed on processes, and
+one of 0.4.0 was moved beside a paused node. The sweep and the comparison have run only on small stores, and nothing has run on a real cloud.
