@@ -54,6 +54,9 @@ With all objects in format version 3, **a rehearsal on a copy stopped the origin
 The original's nodes then could not read the seal, and every takeover failed. Only a run with the real release showed that. A zonal seal now has format version 2, and the rehearsal costs the original one failover.
 A stream of 0.4.0 names its store, and a copy writes nothing to its zones.
 
+A walk of a log of 0.1.0 read 32 slots ahead in each epoch, and the migration's seal adds one epoch to every shard. With 256 shards on a busy machine, 260 takeovers timed out, and the nodes were ready after 51 s.
+The read-ahead now grows from one slot. In one further run, no takeover timed out, and they were ready after 17 s.
+
 ## Checks
 
 - `StoreMigrationTest`, in virtual time: a crash after each store request, with and without zones, beside a running old leader. Three rule mutations.

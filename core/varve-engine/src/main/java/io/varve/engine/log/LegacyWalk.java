@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * The walk counts only if a root read after it still has its start as the checkpoint (R6).
  */
 public final class LegacyWalk {
-    private static final int READ_AHEAD_COUNT = 32;
+    private static final int MAX_READ_AHEAD_COUNT = 32;
     private static final int SUFFIX_BYTES = 64 << 10;
 
     /** Precedes the next slot's key count in a footer. No record starts with this byte. */
@@ -40,6 +40,9 @@ public final class LegacyWalk {
     private final List<Seal> seals = new ArrayList<>();
     private LegacyPosition end;
 
+    /** It grows within each epoch, because all shards are walked at once, and most of their logs are short. */
+    private int readAheadCount = 1;
+
     /** The walk keeps only the sections that {@code filter} accepts. */
     LegacyWalk(ShardLog log, LegacyPosition start, Predicate<LogSection> filter) {
         this.log = log;
@@ -49,8 +52,7 @@ public final class LegacyWalk {
 
     /** Continues to the first empty slot. */
     CompletableFuture<Void> walkToGap() {
-        return Futures.repeatWhile(
-                () -> visitSlots(READ_AHEAD_COUNT, this::readKey), log.store().getEventLoop());
+        return Futures.repeatWhile(() -> visitSlots(this::readKey), log.store().getEventLoop());
     }
 
     /** Continues to the end of the log, and seals it there. That stops a running leader (R4). */
@@ -72,10 +74,9 @@ public final class LegacyWalk {
                         store.getFormat().encodeObject(key, ObjectType.SEAL, List.of(), nextEpoch),
                         Priority.FOREGROUND)
                 .thenCompose(ignored -> readKey(key));
-        long gapPosition = end.getSequence();
+        readAheadCount = 1;
         return Futures.repeatWhile(
-                () -> visitSlots(end.getSequence() == gapPosition ? 1 : READ_AHEAD_COUNT, sealer)
-                        .thenApply(hasMore -> hasMore && seals.size() == sealCount),
+                () -> visitSlots(sealer).thenApply(hasMore -> hasMore && seals.size() == sealCount),
                 store.getEventLoop());
     }
 
@@ -96,8 +97,9 @@ public final class LegacyWalk {
     }
 
     /** Returns false at a gap. */
-    private CompletableFuture<Boolean> visitSlots(
-            int slotCount, Function<String, CompletableFuture<Optional<Footer>>> visitor) {
+    private CompletableFuture<Boolean> visitSlots(Function<String, CompletableFuture<Optional<Footer>>> visitor) {
+        int slotCount = readAheadCount;
+        readAheadCount = Math.min(MAX_READ_AHEAD_COUNT, 4 * slotCount);
         return consumeSlots(IntStream.range(0, slotCount)
                 .mapToObj(offset -> Futures.collectResults(IntStream.rangeClosed(0, end.getExtraKeyCount())
                         .mapToObj(keyIndex -> visitor.apply(StreamLayout.getCopyKey(getSlotKey(offset), keyIndex)))
@@ -159,6 +161,7 @@ public final class LegacyWalk {
         if (nextEpoch.getNumber() != end.getEpoch().getNumber() + 1) {
             throw new CorruptObjectException(footer.key(), "names the non-consecutive epoch " + nextEpoch.getNumber());
         }
+        readAheadCount = 1;
         seals.add(new Seal(getSlot(0), end.getExtraKeyCount() + 1));
         end = LegacyPosition.newBuilder()
                 .setEpoch(nextEpoch)

@@ -121,7 +121,7 @@ public final class Authorizer {
     }
 
     /**
-     * A leader of release 0.2.0 ignores the scope, so the names are filtered here too. A page that is then empty is skipped,
+     * The leader applies the scope, and the names are filtered here too, where the grant is known. A page that is then empty is skipped,
      * because the caller continues after the last name that it received.
      */
     private CompletableFuture<Response> listCoveredDatabases(Grant grant, Request request) {
