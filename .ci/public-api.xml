@@ -80,6 +80,7 @@
             <excludes>
               <exclude>io.varve.client.Snapshot#getNameChangeTimes()</exclude>
               <exclude>io.varve.client.ChangeFeed#pollAsync()</exclude>
+              <exclude>io.varve.table.TableValidator#keepsNames(io.varve.table.TableValidator)</exclude>
             </excludes>
           </parameter>
         </configuration>
