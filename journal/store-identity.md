@@ -50,6 +50,8 @@ The id in the trailers cannot change, because every object has it. So a fork's i
 | Retire the old store in its `cluster` object alone, once its heartbeats have stopped | The same test paused a node during the move. It resumed, and acknowledged commits in the old store. The retirement now seals the streams and marks the roots, as the migration does |
 | Fence by a read of `cluster` whenever a node opens a stream | Not built. It adds a round trip to failovers, and a running reader would still answer from the old store. A mark in the root needs no further request, and stops both |
 | Only warn if the old store does not answer | A throttled store then left two live clusters with one id. The command now fails by default |
+| A retired store can be forked | The fork makes its roots usable, and a node that was still paused then committed there under the old id. The fork is refused |
+| Skip the comparison with an old store that has another successor | After an abandoned move, an outdated copy was adopted. Every old store is compared |
 | Readers need no check | With the store id gone, a reader with the cluster id answered from a copy. It now needs the fingerprint. It has no URI, so it accepts an exact image |
 | Probe another URI with one key | Two lists of a partitioned store can share all servers but one, and the result depended on the key's hash. The probe writes 32 keys for each further server |
 | Delete a discarded history's packs | Their names are log positions that this history has yet to reach, so a late delete could remove a real pack (R2). They are emptied by compare-and-swap. Uploads are deleted, after the leader has skipped their generations |

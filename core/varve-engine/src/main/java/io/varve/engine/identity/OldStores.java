@@ -75,7 +75,7 @@ final class OldStores {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Skips a store that has been forked since. If the cluster has already moved from it, continues with its successor. */
+    /** Skips a store that has been forked since. If the cluster has already moved from it, also retires its successor. */
     private CompletableFuture<Void> retireStore(String oldUri) {
         StoreClient oldStore = store.newZoneChild(oldUri);
         return ClusterIdentity.updateFooter(oldStore, footer -> closeStore(oldStore, oldUri, footer))
@@ -85,11 +85,11 @@ final class OldStores {
                         return completedFuture(null);
                     }
                     retiredUris.add(oldUri);
+                    CopyCheck check = new CopyCheck(store, oldStore, oldUri, cluster.shardCount());
                     return retireShards(oldStore, old, cluster.shardCount())
+                            .thenCompose(ignored -> compareStores(check, /* isRetired= */ true))
                             .thenCompose(ignored -> StoreLocation.containsLocation(List.of(uri), old.getSuccessorUri())
-                                    ? compareStores(
-                                            new CopyCheck(store, oldStore, oldUri, cluster.shardCount()),
-                                            /* isRetired= */ true)
+                                    ? completedFuture(null)
                                     : LocationProbe.probeLocations(store, List.of(old.getSuccessorUri()))
                                             .thenCompose(this::retireStores));
                 });

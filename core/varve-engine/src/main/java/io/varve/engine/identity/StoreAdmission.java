@@ -94,7 +94,7 @@ public final class StoreAdmission {
                 "Cluster %s has moved from this store to '%s', so start its nodes there. %s",
                 formatId(identity),
                 identity.getSuccessorUri(),
-                "To use this store instead, run 'varve store adopt' or 'varve store fork' on it");
+                "To use this store instead, run 'varve store adopt' on it");
         if (identity.getAdoptionIdsCount() == 0) {
             return completedFuture(recordLocation(identity.toBuilder().addAdoptionIds(identity.getClusterId())));
         }

@@ -189,6 +189,12 @@ public final class StoreAdoption {
     }
 
     private CompletableFuture<StoreIdentity> runFork() {
+        // A paused node of the old cluster could resume in the fork, and commit there under the old id.
+        checkState(
+                identity.getSuccessorUri().isEmpty(),
+                "The cluster has moved from the store '%s' to '%s'; fork a copy of that one",
+                uri,
+                identity.getSuccessorUri());
         return isOriginal().thenCompose(isOriginal -> {
             if (!isOriginal) {
                 return RunningNodes.requireNone(store, uri, "A store in use is no copy")

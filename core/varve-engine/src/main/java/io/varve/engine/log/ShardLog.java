@@ -16,6 +16,7 @@ import io.varve.engine.store.Priority;
 import io.varve.engine.store.StoreClient;
 import io.varve.engine.stream.StreamLayout;
 import io.varve.storage.ByteRange;
+import io.varve.storage.StorageException;
 import io.varve.storage.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -153,8 +154,11 @@ public record ShardLog(StoreClient store, int shard) {
         Footer footer = store.getFormat().decodeFooter(key, object);
         RootFooter message = parseRootFooter(footer);
         if (message.getIsRetired() && !acceptsRetired) {
-            throw new CorruptObjectException(
-                    key, "is retired, because the cluster has moved to another store with 'varve store adopt'");
+            // Not damage, which would be final for a client that can still reach the nodes of the new store.
+            throw new StorageException(
+                    "The root '" + key
+                            + "' is retired, because the cluster has moved to another store. Stop this process, or start it on that store",
+                    null);
         }
         ByteBuffer bytes = object.bytes();
         ByteBuffer body = bytes.slice(bytes.position(), (int) Math.min(bytes.remaining(), footer.bodySize()));

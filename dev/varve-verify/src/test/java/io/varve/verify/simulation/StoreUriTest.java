@@ -215,6 +215,11 @@ class StoreUriTest implements Scenario {
         }
         stores.startNode("b", "moved");
         assertThat(stores.readVersions("b:7400")).containsOnly(1L);
+        // The resumed node must not fail a client that also knows the new one.
+        VarveClient newClient = stores.newClientBuilder("a:7400,b:7400").build();
+        stores.environment.await(newClient.getDatabase("tenant0").getSnapshotAsync());
+        stores.commitToAll(newClient);
+        assertThat(stores.readVersions("b:7400")).containsOnly(2L);
     }
 
     @Test
@@ -278,14 +283,22 @@ class StoreUriTest implements Scenario {
     }
 
     @Test
-    void retiredStoreCanBeForked() {
+    void forkRefusesRetiredStore() {
         copyStoppedStore("moved");
         fixture.adoptStore("moved");
 
-        fixture.forkStore("production");
+        assertThatThrownBy(() -> fixture.forkStore("production")).hasMessageContaining("fork a copy of that one");
+    }
 
-        assertThat(startNode("production")).isNotEqualTo(clusterId);
-        fixture.commitToAll(fixture.newClientBuilder("a:7400").build());
+    @Test
+    void adoptionRefusesOutdatedCopyAfterAnAbandonedMove() {
+        fixture.copyStore("production", "outdated");
+        fixture.commitToAll(client);
+        copyStoppedStore("moved");
+        fixture.adoptStore("moved");
+        fixture.getStore("moved").getObjects().delete(fixture.listKeys("moved")).join();
+
+        assertThatThrownBy(() -> fixture.adoptStore("outdated")).hasMessageContaining("--roll-back");
     }
 
     @Test
@@ -351,6 +364,6 @@ class StoreUriTest implements Scenario {
 
     private void assertRefused(String uri, String expectedCause) {
         assertThatThrownBy(() -> fixture.startNode("refused", uri))
-                .hasMessageContainingAll(expectedCause, "varve store adopt", "varve store fork");
+                .hasMessageContainingAll(expectedCause, "varve store adopt");
     }
 }
