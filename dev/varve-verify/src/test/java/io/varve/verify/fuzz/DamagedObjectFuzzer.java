@@ -54,9 +54,18 @@ public final class DamagedObjectFuzzer {
                         .matches(
                                 "(log|streams|shards/%1$d)/.*|revisions/%1$d".formatted(Requests.getShard(request, 2)));
             } else {
-                assertThat(actual.toBuilder().clearLeaderAddress().build()).isEqualTo(expected);
+                assertThat(clearNodeFields(actual)).isEqualTo(clearNodeFields(expected));
             }
         });
+    }
+
+    /** Another process gave the expected responses, in an earlier epoch. */
+    private static Response clearNodeFields(Response response) {
+        Response.Builder result = response.toBuilder().clearLeaderAddress().clearEpochPosition();
+        if (result.hasResponder()) {
+            result.getResponderBuilder().clearNodeId();
+        }
+        return result.build();
     }
 
     private static byte[] damageObject(byte[] object, ByteBuffer damage) {
