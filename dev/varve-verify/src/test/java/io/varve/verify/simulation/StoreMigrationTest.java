@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import io.varve.engine.identity.ClusterIdentity;
 import io.varve.engine.identity.StoreMigration;
 import io.varve.engine.log.RevisionRecord;
@@ -16,6 +17,7 @@ import io.varve.storage.ListPage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,30 @@ final class StoreMigrationTest extends StreamTestBase {
     @Test
     void oldLeaderOfZonalLogCommitsNothingAfterMigration() {
         verifyOldLeaderIsFenced(startOldLeader("old", ZONE_URIS));
+    }
+
+    @Test
+    void migrationNeedsOnlyTwoZones() {
+        Host old = startOldLeader("old", ZONE_URIS);
+        second.zoneConnections.get(0).holdRequests(".*");
+
+        verifyOldLeaderIsFenced(old);
+    }
+
+    @Test
+    void shardWithLostSegmentContinuesOnceItIsRestored() {
+        Host old = startOldLeader("old", List.of());
+        runSeconds(1);
+        old.process.kill();
+        Map<String, ByteBuffer> segments = Maps.toMap(listSegmentKeys(), this::readObject);
+        objects.delete(List.copyOf(segments.keySet())).join();
+
+        environment.await(startMigration(second));
+
+        assertThat(environment.await(reader.startStoreRead(0)).getFailure().getCode())
+                .isEqualTo(FailureCode.CORRUPT_DATA);
+        segments.forEach(this::replaceObject);
+        verifyNewLeaderContinuesAfter(1);
     }
 
     @Test
