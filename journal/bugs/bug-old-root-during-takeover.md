@@ -20,7 +20,7 @@
 **What was rejected.** A list of the ancestors' epochs without their revisions accepts a swap of the root from before the last checkpoint, whose files may be deleted. Listing only the parent
 accepts a foreign root after two unrecorded epochs. `revision-record.pml` has both as mutations. Reading the record beside the swap of a handover would hide its latency, but would overwrite the old copy, where the rule says that nothing changes.
 
-**Cost.** A handover takes one more read, about 25 ms on the simulated S3. Three handovers in a row now end after 2.1 s instead of 2 s in `StandbyTest`.
+**Cost.** A handover takes one more read, about 30 ms on the simulated S3. Over 24 seeds, the three handovers in a row of `StandbyTest` end after 2.08 s on average, instead of 1.99 s.
 
 **What remains.** In case 1, A answers reads from the old state until its write of the record fails, which takes one round trip. Making reads wait for that write would stop them whenever the record is unwritable (P5).
 A store that rolls back is outside the failure model, and a client that has seen B's commit detects it (R44).
