@@ -11,6 +11,7 @@ import io.varve.protocol.BlockCodec;
 import io.varve.protocol.Failures;
 import io.varve.protocol.RequestId;
 import io.varve.protocol.RequestValidator;
+import io.varve.protocol.TagIds;
 import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.DropDatabase;
@@ -108,12 +109,10 @@ public final class Job {
                 .orElse(List.of());
     }
 
-    /** Returns the {@link TagInfo#id} of the tag that the job created, or zero. */
+    /** Returns the {@link TagInfo#id} of the tag that the job created. Call it only for such a job, once it has its commit. */
     public long getTagId() {
-        return state.getOutcome()
-                .getCommit()
-                .map(commit -> commit.getReceipt().getTagId())
-                .orElse(0L);
+        return TagIds.convertStoredId(
+                state.getOutcome().getCommit().orElseThrow().getReceipt().getTagId());
     }
 
     /** Makes a later run with equal {@code arguments} return this run's result, even if it computes another mutation. */

@@ -15,6 +15,7 @@ import io.varve.engine.state.Keys;
 import io.varve.engine.state.Query;
 import io.varve.engine.state.StateFamily;
 import io.varve.protocol.Limits;
+import io.varve.protocol.TagIds;
 import io.varve.protocol.v1.CommitReceipt;
 import io.varve.protocol.v1.CreateTag;
 import io.varve.protocol.v1.FailureCode;
@@ -82,9 +83,11 @@ public final class Tags {
 
     /** Returns the replayed {@code response} to a tag's creation with that tag's id, which a receipt from before format 3 lacks. */
     public static Response addMissingTagId(Response response) {
-        return response.hasReceipt() && response.getReceipt().getTagId() == 0
+        return response.hasReceipt()
                 ? response.toBuilder()
-                        .setReceipt(response.getReceipt().toBuilder().setTagId(CatalogRecords.LEGACY_TAG_ID))
+                        .setReceipt(response.getReceipt().toBuilder()
+                                .setTagId(TagIds.convertStoredId(
+                                        response.getReceipt().getTagId())))
                         .build()
                 : response;
     }

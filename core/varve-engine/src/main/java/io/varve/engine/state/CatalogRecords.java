@@ -6,6 +6,7 @@ import io.varve.engine.format.LocationRecord;
 import io.varve.engine.format.ManifestRecord;
 import io.varve.engine.format.TableDeltaRecord;
 import io.varve.engine.format.TagRecord;
+import io.varve.protocol.TagIds;
 import io.varve.protocol.v1.BlockDescriptor;
 import io.varve.protocol.v1.BlockLocation;
 import io.varve.protocol.v1.LocatedBlock;
@@ -15,9 +16,6 @@ import io.varve.protocol.v1.TagDescriptor;
 
 /** Converts manifests, blocks and tags between their wire messages and their stored records. */
 public final class CatalogRecords {
-    /** The id of every tag from before format 3. A later tag with its name has a log position as its id, which is higher. */
-    public static final long LEGACY_TAG_ID = 1;
-
     private CatalogRecords() {}
 
     public static ManifestRecord toRecord(Manifest message) {
@@ -161,7 +159,7 @@ public final class CatalogRecords {
                 .setName(record.getName())
                 .setVersion(record.getVersion())
                 .setCreateTimeMs(record.getCreateTimeMs())
-                .setTagId(record.getTagId() == 0 ? LEGACY_TAG_ID : record.getTagId())
+                .setTagId(TagIds.convertStoredId(record.getTagId()))
                 .build();
     }
 }
