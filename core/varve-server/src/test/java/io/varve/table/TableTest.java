@@ -8,7 +8,7 @@ import com.google.common.net.HostAndPort;
 import io.varve.client.CommitResult;
 import io.varve.client.Database;
 import io.varve.client.RequestIdentity;
-import io.varve.client.UncertainOutcomeException;
+import io.varve.client.SupersededException;
 import io.varve.client.VarveClient;
 import io.varve.protocol.Limits;
 import io.varve.protocol.RequestId;
@@ -203,8 +203,7 @@ class TableTest {
     void resolveStopsAppendThatHasBegun() {
         try (TableAppender appender = table.newAppender(SCHEMA, "job")) {
             database.resolve(RequestIdentity.ofIdempotencyKey("job"));
-            assertThatThrownBy(() -> appender.commit(WriteOptions.DEFAULT))
-                    .isInstanceOf(UncertainOutcomeException.class);
+            assertThatThrownBy(() -> appender.commit(WriteOptions.DEFAULT)).isInstanceOf(SupersededException.class);
         }
         assertThat(database.getSnapshot().getVersion()).isZero();
     }

@@ -26,8 +26,8 @@ final class Removals {
                     FailureCode.VERSION_CONFLICT,
                     name,
                     database,
-                    "observed_version is %s, but this database was created or restored from a backup at version %d"
-                            .formatted(Long.toUnsignedString(observedVersion), minVersion));
+                    "observed_version is %s; expected one from %d, when it was created or restored from a backup, to %d"
+                            .formatted(Long.toUnsignedString(observedVersion), minVersion, database.getVersion()));
         }
     }
 

@@ -1,14 +1,32 @@
 package io.varve.engine.catalog;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.engine.format.DatabaseEntry;
+import io.varve.engine.format.TagRecord;
+import io.varve.engine.state.CatalogRecords;
 import io.varve.engine.state.FailureException;
+import io.varve.protocol.v1.CommitReceipt;
+import io.varve.protocol.v1.Response;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RemovalsTest {
+    @Test
+    void receiptAndRecordOfTagFromEarlierFormatHaveOneId() {
+        Response replay = Response.newBuilder()
+                .setReceipt(CommitReceipt.getDefaultInstance())
+                .build();
+
+        assertThat(Tags.addMissingTagId(replay).getReceipt().getTagId())
+                .isPositive()
+                .isEqualTo(
+                        CatalogRecords.toMessage(TagRecord.getDefaultInstance()).getTagId());
+    }
+
     /** The database was created at version 10, had its last restore of any kind at version 15, and is at version 20. */
     @ParameterizedTest(name = "{0}")
     @CsvSource({
