@@ -36,8 +36,7 @@ class StandbyTest {
         assertThat(cluster.countLedShards(1)).isZero();
 
         warmUp.complete(null);
-        // Three handovers in a row, each with a read of the revision record.
-        load.runFor(Duration.ofMillis(2100));
+        load.runFor(Duration.ofSeconds(2));
         assertThat(cluster.countLedShards(1)).isEqualTo(3);
         assertThat(load.awaitMaxCommitMillis()).isLessThan(300);
     }

@@ -40,7 +40,7 @@ final class NodeReports {
     /** What is known of one node. Each duration is 0 unless its condition holds now. */
     final class Entry {
         final NodeDescriptor node;
-        long calmMillis;
+        private long calmMillis;
         long overloadedMillis;
         long outlierMillis;
 
@@ -71,6 +71,11 @@ final class NodeReports {
 
         boolean isCurrent() {
             return loop.getUptimeMillis() - replyMillis < MAX_AGE_MILLIS;
+        }
+
+        /** Returns whether it has warmed up, and has been calm for {@code minMillis}. The two may overlap. */
+        boolean isWarmAndCalm(long minMillis) {
+            return report.getWarm() && calmMillis >= minMillis;
         }
 
         /** Returns how long it is saturated before it gives shards away. An overload of many nodes probably passes, and moves would add to it. */
@@ -161,7 +166,6 @@ final class NodeReports {
             partialStoreLossMillis = hasPartialStoreLoss ? partialStoreLossMillis + elapsedMillis : 0;
             // On hosts that other programs keep busy, even idle nodes wait.
             boolean isCalm = isCurrent()
-                    && report.getWarm()
                     && !isOutlier
                     && !hasStoreLoss()
                     && !isOverloaded

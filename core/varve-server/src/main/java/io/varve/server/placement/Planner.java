@@ -158,7 +158,7 @@ final class Planner {
         NodeReports.Entry entry = reports.findEntry(id);
         return placement.isIdle()
                 ? !placement.hasStoreFault(id) || (entry != null && entry.isCurrent() && !entry.hasStoreLoss())
-                : entry != null && entry.calmMillis >= CALM_MILLIS && hasNoHold(id);
+                : entry != null && entry.isWarmAndCalm(CALM_MILLIS) && hasNoHold(id);
     }
 
     private boolean hasNoHold(String id) {
@@ -173,7 +173,7 @@ final class Planner {
                 || (donor != null
                         && donor.isCurrent()
                         && !mayHaveBacklog(donor, pair.target(), placement)
-                        && (donor.calmMillis > 0
+                        && (donor.isWarmAndCalm(1)
                                 || !movingIds.contains(pair.donor().getId()))
                         && !movingIds.contains(pair.target().getId())
                         && mayReceive(pair.target().getId(), placement));
