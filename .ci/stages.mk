@@ -18,8 +18,11 @@ SECONDS_cpu-bound-tests := 720
 SECONDS_release := 600
 SECONDS_slow-tests-varve-sql := 480
 SECONDS_slow-tests-varve-verify := 420
-SECONDS_python-tests := 420
-SECONDS_newest-python-tests := 420
+SECONDS_slow-tests-varve-tools := 480
+SECONDS_slow-tests-varve-cli := 420
+SECONDS_rule-mutations := 420
+SECONDS_python-tests := 480
+SECONDS_newest-python-tests := 480
 # A smaller machine gives each stage fewer threads. Set this variable on a busy one.
 TIMEOUT_FACTOR ?= $(shell echo $$((3 * ((31 + $(CORE_COUNT)) / $(CORE_COUNT)))))
 
@@ -43,7 +46,7 @@ PRIVATE_MAVEN := ./mvnw -Dquick -Dmaven.repo.local=$(SCRATCH_DIRECTORY)/reposito
 TEST_MODULE := cd $(SCRATCH_DIRECTORY)/slow; $(PRIVATE_MAVEN) surefire:test --projects
 
 MODULES := $(patsubst %/src/test,%,$(wildcard */*/src/test))
-LONGEST_MODULES := api/varve-sql dev/varve-verify apps/varve-cli dev/varve-tools core/varve-server core/varve-engine dev/varve-bench examples/kafka
+LONGEST_MODULES := dev/varve-tools apps/varve-cli dev/varve-verify api/varve-sql core/varve-server core/varve-engine dev/varve-bench examples/kafka
 MODULE_NAMES := $(notdir $(LONGEST_MODULES) $(filter-out $(LONGEST_MODULES),$(MODULES)))
 DEFAULT_STAGES := $(addprefix tests-,$(MODULE_NAMES))
 SLOW_STAGES := $(addprefix slow-tests-,$(MODULE_NAMES))
@@ -53,7 +56,7 @@ MODEL_STAGES := $(patsubst dev/models/%.pml,model-%,$(wildcard dev/models/*.pml)
 QUICK_SETUP_STAGES := build tools python-tools
 ALL_SETUP_STAGES := $(QUICK_SETUP_STAGES) newest-python-tools $(RELEASE_STAGES)
 QUICK_STAGES := python-tests rule-mutations $(DEFAULT_STAGES) python-checks
-ALL_STAGES := release cpu-bound-tests python-tests newest-python-tests $(MODEL_STAGES) rule-mutations $(SLOW_STAGES) python-checks
+ALL_STAGES := release cpu-bound-tests python-tests newest-python-tests rule-mutations $(MODEL_STAGES) $(SLOW_STAGES) python-checks
 
 .PHONY: all quick setup verify static-checks test-classes $(sort $(ALL_SETUP_STAGES) $(ALL_STAGES) $(QUICK_STAGES))
 all: setup verify $(ALL_STAGES) test-classes
