@@ -137,7 +137,7 @@ python-tests: python-tools
 	$(RUN) 'cd python; flock --close /tmp/varve-ci-$@.lock $(PYTHON_TOOLS)/bin/pytest --quiet -p no:cacheprovider'
 
 newest-python-tests: newest-python-tools
-	$(RUN) 'cd python; VARVE_TEST_BASE_PORT=10510 flock --close /tmp/varve-ci-$@.lock $(NEWEST_PYTHON_TOOLS)/bin/pytest --quiet -p no:cacheprovider'
+	$(RUN) 'cd python; VARVE_TEST_BASE_PORT=11610 flock --close /tmp/varve-ci-$@.lock $(NEWEST_PYTHON_TOOLS)/bin/pytest --quiet -p no:cacheprovider'
 
 release: tools $(firstword $(RELEASE_STAGES))
 	$(RUN) '$(call ENTER_COPY,release); flock --close /tmp/varve-ci-$@.lock .ci/check-release'
