@@ -56,7 +56,8 @@ There were two causes, and the second was not expected.
 A stage's timeout is three times its listed duration, and at least 15 minutes, because any stage may download its dependencies.
 
 The newest Python with all dependencies on conda-forge is 3.13: DuckDB has no build for 3.14, and nothing has one for 3.15. That environment
-also has newer gRPC, protobuf and Arrow libraries, and the tests passed there unchanged.
+also has newer gRPC, protobuf and Arrow libraries. It found one race: `asyncio.wrap_future` of a finished future no longer suspends, so whether
+an AnyIO timeout arrived in `Client.close` depended on the background thread. Each asynchronous call now suspends at least once.
 
 ## Latency tests that depend on their seed
 

@@ -101,6 +101,18 @@ def test_mutation_without_identity_sends_nothing(
     assert not node.requests
 
 
+def test_finished_call_is_a_cancellation_point(node: ScriptedNode) -> None:
+    async def close_twice() -> bool:
+        client = aio.connect(node.address)
+        await client.close()
+        with anyio.CancelScope() as scope:
+            scope.cancel()
+            await client.close()
+        return scope.cancelled_caught
+
+    assert asyncio.run(close_twice())
+
+
 @pytest.mark.parametrize("timeout_form", TIMEOUT_FORMS)
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize("inner_form", FORMS)

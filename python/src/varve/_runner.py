@@ -114,7 +114,14 @@ class AsyncioRunner(Runner):
         return super().create_job(database, idempotency_key, request_id, timeout)
 
     async def wait_for_future(self, future: Future[_T]) -> _T:
-        return await asyncio.wrap_future(future)
+        wrapped = asyncio.wrap_future(future)
+        try:
+            # Python 3.13 would not suspend for a finished future, so a race would decide whether a timeout arrives.
+            if wrapped.done():
+                await asyncio.sleep(0)
+            return await wrapped
+        finally:
+            wrapped.cancel()
 
     async def wait_for_capacity(self, capacity: Future[None], timeout: float | None) -> None:
         await asyncio.wait([asyncio.wrap_future(capacity)], timeout=timeout)
