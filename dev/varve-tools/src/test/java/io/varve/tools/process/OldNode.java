@@ -57,12 +57,12 @@ final class OldNode implements AutoCloseable {
                         .isPresent());
     }
 
-    /** Runs a command of this node's release against it. */
-    void runCommand(String... arguments) throws IOException, InterruptedException {
+    /** Runs a command of this node's release against it, and returns its output. */
+    String runCommand(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(executable));
         command.addAll(List.of(arguments));
         command.add("--endpoints=" + address);
-        runProgram(command);
+        return runProgram(command);
     }
 
     /** The result is empty if the node does not answer within 5 s. */
