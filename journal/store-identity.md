@@ -44,7 +44,7 @@ The id in the trailers cannot change, because every object has it. So a fork's i
 | Refuse every unrecorded URI | Nodes behind different proxies could not start one cluster without an operator. The probe is a proof, and now runs once at start-up |
 | An old store of unknown location changes nothing at all in the zones | Unsafe. Release 0.3.0 recorded no owner, so the store may be the original with a paused writer, which only a seal stops. Such a store adds seals, which lose nothing, and writes or deletes nothing else |
 | Only the cluster id in a zone's owner | The old store of a move has that id too, and would delete segments that the new one needs. Hence the adoption ids |
-| Nodes delete every unknown stream in their own zones | An image on another host would delete the streams that the original has opened since. Only the adoption lists them, and records each as an ended stream, so the collector needs no new case |
+| Nodes delete every unknown stream in their own zones | An image on another host would delete the streams that the original has opened since. Only the adoption lists them, and records each as an ended stream, which the collector then deletes. Until then, [erasures wait](bugs/bug-erasure-ignored-segments-of-image.md) |
 | Trust any adoption | One mistyped URI would retire the real store and discard its log. The command compares both stores and checks the zones, and needs `--roll-back` for a stale copy |
 | Compare only the durable slots in the stream records | An independent test lost commits in three ways: a record that lagged before a crash, a second pass that stopped before the roots, and a block that was never copied. The roots and all keys are now compared |
 | Retire the old store in its `cluster` object alone, once its heartbeats have stopped | The same test paused a node during the move. It resumed, and acknowledged commits in the old store. The retirement now seals the streams and marks the roots, as the migration does |

@@ -54,6 +54,7 @@ public final class SlotListing {
     private final Map<StoreClient, List<SlotKey>> keysByStore = new LinkedHashMap<>();
     private final Map<StoreClient, StoreClient> mainStoreByZone = new HashMap<>();
     private final Set<String> omittedZones = new HashSet<>();
+    private final Map<String, Set<Long>> otherStreamIdsByZone = new HashMap<>();
     private final NavigableSet<Long> segmentSlots = new TreeSet<>();
     private final NavigableSet<Long> usedSlots = new TreeSet<>();
     private long byteCount;
@@ -231,14 +232,23 @@ public final class SlotListing {
     /** Adds those of {@code entries} that belong to one of {@code listings}. */
     private static void addEntries(
             StoreClient store, String zoneUri, List<ListPage.Entry> entries, Map<Long, SlotListing> listings) {
+        Set<Long> otherStreamIds = new HashSet<>();
         for (ListPage.Entry entry : entries) {
             StreamLayout.parseSlotKey(entry.key()).ifPresent(id -> {
                 SlotListing listing = listings.get(id.streamId());
                 if (listing != null) {
                     listing.addEntry(store, zoneUri, entry, id.slot());
+                } else if (isSegment(entry)) {
+                    otherStreamIds.add(id.streamId());
                 }
             });
         }
+        listings.values().forEach(listing -> listing.otherStreamIdsByZone.put(zoneUri, otherStreamIds));
+    }
+
+    /** Returns the streams whose segments were listed in {@code zoneUri} beside this one's, and ignored. */
+    Set<Long> getOtherStreamIds(String zoneUri) {
+        return otherStreamIdsByZone.getOrDefault(zoneUri, Set.of());
     }
 
     public long getStreamId() {

@@ -66,6 +66,7 @@ final class StreamCollector {
     private final Map<Long, Activity> activityByStream = new HashMap<>();
     private final Map<Integer, DeletionRequest> nextDeletionsByShard = new LinkedHashMap<>();
     private final SegmentRedactor redactor;
+    private final UnknownStreams unknownStreams;
     private CompletableFuture<Void> redaction = CompletableFuture.completedFuture(null);
     private final Set<Long> watchedStreamIds = new HashSet<>();
     private boolean watchesAllStreams;
@@ -80,6 +81,7 @@ final class StreamCollector {
         this.logStores = options.logStores();
         this.maxListedSlotCount = options.maxListedSlotCount();
         this.redactor = new SegmentRedactor(store, roots);
+        this.unknownStreams = new UnknownStreams(logStores);
     }
 
     void watchStream(long streamId) {
@@ -134,7 +136,9 @@ final class StreamCollector {
         SlotListing.listSlots(store, StreamLayout.SLOT_PREFIX, maxListedSlotCount)
                 .whenComplete((listings, error) -> {
                     // A zone that was not listed can hold later segments than the others.
-                    if (error == null && listings.stream().noneMatch(listing -> listing.omitsAnyZone(logStores))) {
+                    if (error == null
+                            && listings.stream().noneMatch(listing -> listing.omitsAnyZone(logStores))
+                            && !unknownStreams.detectStreams(listings)) {
                         updateDeletionWaits(listings, deletions, mayRedact);
                     } else {
                         deletions.forEach(this::deferRequest);

@@ -119,6 +119,32 @@ class LeftoverSweepTest implements Scenario {
         awaitCompletion(erasure, ZONES);
     }
 
+    /** The image has the cluster's id and its adoption id, so it can write to the zones, and needs no adoption. */
+    @Test
+    void erasureCoversZonalSegmentsOfDiskImageOnAnotherHost() {
+        RunningNode first = fixture.startNode("a", "production", ZONES);
+        fixture.createDatabases("a:7400");
+        fixture.stopNode(first);
+        fixture.copyStore("production", "image");
+        fixture.reportedUri = uri -> "production";
+        fixture.fingerprintUri = uri -> "production";
+        RunningNode imageNode = fixture.startNode("b", "image", ZONES);
+        commitSecret(fixture.newClientBuilder("b:7400").build(), INLINE_BLOCK_BYTES);
+        imageNode.process().kill();
+        fixture.runSeconds(1);
+        assertThat(findSecrets(ZONES)).isNotEmpty();
+
+        fixture.startNode("a", "production", ZONES);
+        Erasure erasure = fixture.dropDatabase("a:7400", "tenant0");
+        fixture.runSeconds(300);
+
+        assertThat(findSecrets(ZONES)).isNotEmpty();
+        assertThat(isComplete(erasure)).isFalse();
+        fixture.allowsRollback = true;
+        fixture.adoptStore("production");
+        awaitCompletion(erasure, ZONES);
+    }
+
     /** Copies the stopped store to {@code saved}, after which a node commits secrets and is killed. */
     private void discardRun(String... logStores) {
         RunningNode first = fixture.startNode("a", "production", logStores);
