@@ -10,19 +10,18 @@ export PATH := $(PATH):$(TOOLS)/bin:$(TOOLS)/node_modules/.bin
 export MAVEN_ARGS := --batch-mode --no-transfer-progress -Daether.syncContext.named.factory=file-lock \
     -Daether.syncContext.named.nameMapper=file-gav -Daether.syncContext.named.time=600 $(MAVEN_ARGS)
 
-# The seconds that a stage needs on 32 cores, beside the other stages. Its timeout is three times that. The default is a
+# The seconds that a stage needs on 32 cores of a slow host, beside the others. Its timeout is three times that. The default is a
 # floor, because any stage may have to download its dependencies.
-DEFAULT_SECONDS := 300
-SECONDS_verify := 720
-SECONDS_cpu-bound-tests := 720
-SECONDS_release := 600
-SECONDS_slow-tests-varve-sql := 480
-SECONDS_slow-tests-varve-verify := 420
-SECONDS_slow-tests-varve-tools := 480
-SECONDS_slow-tests-varve-cli := 420
-SECONDS_rule-mutations := 420
-SECONDS_python-tests := 480
-SECONDS_newest-python-tests := 480
+DEFAULT_SECONDS := 420
+SECONDS_verify := 960
+SECONDS_cpu-bound-tests := 960
+SECONDS_release := 720
+SECONDS_slow-tests-varve-sql := 600
+SECONDS_slow-tests-varve-tools := 600
+SECONDS_slow-tests-varve-cli := 600
+SECONDS_rule-mutations := 600
+SECONDS_python-tests := 600
+SECONDS_newest-python-tests := 600
 # A smaller machine gives each stage fewer threads. Set this variable on a busy one.
 TIMEOUT_FACTOR ?= $(shell echo $$((3 * ((31 + $(CORE_COUNT)) / $(CORE_COUNT)))))
 
@@ -122,7 +121,7 @@ rule-mutations: build
 	$(RUN) '$(TEST_MODULE) dev/varve-verify -Dtest=RuleMutations -DtempDir=$@ \
 	    $(call PARALLELISM,$(THREAD_COUNT)) -Dmaven.test.redirectTestOutputToFile=false'
 
-$(MODEL_STAGES): DEFAULT_SECONDS := 600
+$(MODEL_STAGES): DEFAULT_SECONDS := 900
 $(MODEL_STAGES): model-%:
 	$(RUN) '$(LOW_PRIORITY); dev/models/check-models dev/models/$*.pml'
 

@@ -53,7 +53,8 @@ There were two causes, and the second was not expected.
 | More forks | Surefire distributes whole classes, so the longest one still takes 11 minutes |
 | `verify` without its tests, beside one stage for each module's tests | Chosen for `quick`. The full run keeps the README's command, which is now its longest stage |
 
-A stage's timeout is three times its listed duration, and at least 15 minutes, because any stage may download its dependencies.
+A stage's timeout is three times its listed duration, and at least 21 minutes, because any stage may download its dependencies. The durations
+are those of a slow host: while its hypervisor took 35 to 55% of the CPU time, stages ran two to four times as long. The longest Spin model then needed 420 CPU seconds.
 
 The newest Python with all dependencies on conda-forge is 3.13: DuckDB has no build for 3.14, and nothing has one for 3.15. That environment
 also has newer gRPC, protobuf and Arrow libraries. It found one race: `asyncio.wrap_future` of a finished future no longer suspends, so whether
