@@ -38,6 +38,30 @@ and the simulator's overhead of at most 5.4 ms.
 **The marker nearly doubles the bill.** The earlier benchmark reported 1.32 to 1.34 USD for the mode that now costs 2.40 to 2.51. About 1.05 USD of that is listings: after one slow read of the marker,
 each check is a listing until the key rotates. `managed=true` is no gain. It only makes the benchmark run what a deployment on Amazon S3 has always run.
 
+### `steady`
+
+These are three runs of `bin/varve bench steady` with its defaults, on another machine of that type, whose host withheld 10 to 138 CPU seconds from each command. The last two rows are single runs with `--filter-cache-ratio 0 --keys 0 --no-control`.
+
+| Run | p50 ms | p99 ms: small | Medium | Large | Read p99 ms | USD/M | Node µs | Store bytes | Growth | Store reads a commit | Lateness p99 ms |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 269 | 571 | 579 | 834 | 386 | 7.49 | 5,943 | 2.28 | 0.57 | 13.6 | 48 |
+| Its control | 121 | 312 | 313 | 480 | | 3.91 | 3,091 | 2.09 | 0.80 | 5.2 | 8 |
+| 2 | 239 | 463 | 463 | 669 | 324 | 7.81 | 6,087 | 2.29 | 0.56 | 14.3 | 33 |
+| Its control | 121 | 312 | 309 | 500 | | 3.92 | 2,956 | 2.09 | 0.89 | 5.2 | 5 |
+| 3 | 231 | 445 | 448 | 648 | 311 | 7.91 | 5,686 | 2.30 | 0.50 | 14.5 | 23 |
+| Its control | 119 | 308 | 312 | 504 | | 3.89 | 2,929 | 2.09 | 0.76 | 5.1 | 5 |
+| Default cache | 72 | 130 | 136 | 373 | 120 | 2.84 | 4,135 | 2.49 | 0.65 | 1.6 | 25 |
+| That with `--rows` | 81 | 158 | 165 | 311 | 100 | 3.05 | 4,239 | 2.98 | 0.67 | 2.0 | 33 |
+
+No request failed or was uncertain, and verification found no violation. Run 1 had two takeovers, and the control of run 2 had four. The keys' filters had 10.3 to 11.1 MiB, and each node's index cache 0.57 to 0.62 MiB.
+In the runs with raw blocks, commits removed 0.93 to 0.94 blocks for each added one. Reads fetched 0.98 to 1.00 times the written bytes.
+
+- **The small cache dominates.** Even the control has more than twice the p99 of the full load with the default cache.
+- **The store is not flat yet.** It grew from about 16 to 22 GiB between the first and the last sixth of the window. At the end of the three runs, only half of the versions had expired, although the retention is 10 s.
+  With the default cache, three quarters had. Whether deletion catches up in a longer run is unknown, so 2.3 store bytes is a lower bound. No run lasted longer than two minutes.
+- **The workers are late.** With reads they used 8 to 10 cores, or 15 with typed rows, and were 23 to 48 ms late at the p99, against 5 to 8 ms in the control. So part of the ratio to the control is the generator's. The cause was not profiled.
+- **`--rows` with the small cache has no result.** Its only run was stopped after 237 s, when the time for measurements ended, before it had reached verification.
+
 ## Decisions
 
 **`managed=true` needs exactly one endpoint.** Several endpoints are independent servers that an operator runs, and their markers also tie them together. So a benchmark on several simulators
