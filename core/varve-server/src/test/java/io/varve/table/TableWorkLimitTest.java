@@ -13,6 +13,7 @@ import io.varve.protocol.runtime.Futures;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.protocol.v1.Commit;
 import io.varve.protocol.v1.EncodeRows;
+import io.varve.protocol.v1.EpochPosition;
 import io.varve.protocol.v1.FailureCode;
 import io.varve.protocol.v1.NewBlock;
 import io.varve.protocol.v1.Request;
@@ -106,6 +107,31 @@ class TableWorkLimitTest {
                 .allMatch(Response::hasReceipt)
                 .filteredOn(response -> !response.getReplayed())
                 .hasSize(1);
+    }
+
+    /** The position that a client has witnessed advances between its attempts if the shard has other commits. */
+    @Test
+    void resendWithAnotherWitnessedPositionSharesTheValidationAndKeepsThatPosition() {
+        // The pool has room for the buffers of one validation.
+        startNode(96 << 20);
+        List<EpochPosition> positions = IntStream.range(0, 8)
+                .mapToObj(index ->
+                        node.handle(newListCommit("1", 1).build()).join().getEpochPosition())
+                .toList();
+        Request request = newListCommit(" ".repeat(40) + "1", 250_000).build();
+        List<CompletableFuture<Response>> attempts = positions.stream()
+                .map(position -> node.handle(
+                        request.toBuilder().addWitnessedPositions(position).build()))
+                .toList();
+        CompletableFuture<Response> attemptWithMissingPosition = node.handle(request.toBuilder()
+                .addWitnessedPositions(positions.get(0).toBuilder().setPosition(Long.MAX_VALUE))
+                .build());
+
+        assertThat(Futures.collectResults(attempts).join())
+                .allMatch(Response::hasReceipt)
+                .filteredOn(response -> !response.getReplayed())
+                .hasSize(1);
+        assertThat(attemptWithMissingPosition.join().getFailure().getCode()).isEqualTo(FailureCode.HISTORY_LOST);
     }
 
     @Test

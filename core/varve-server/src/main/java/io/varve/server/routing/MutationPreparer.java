@@ -119,7 +119,10 @@ final class MutationPreparer {
 
     /** Returns {@code target} with those fields of {@code attempt} that may differ between re-sends. */
     private static Request copyAttemptFields(Request attempt, Request target) {
-        Request.Builder result = target.toBuilder().setTimeoutMs(attempt.getTimeoutMs());
+        Request.Builder result = target.toBuilder()
+                .setTimeoutMs(attempt.getTimeoutMs())
+                .clearWitnessedPositions()
+                .addAllWitnessedPositions(attempt.getWitnessedPositionsList());
         return (attempt.hasClientTimeMs()
                         ? result.setClientTimeMs(attempt.getClientTimeMs())
                         : result.clearClientTimeMs())
