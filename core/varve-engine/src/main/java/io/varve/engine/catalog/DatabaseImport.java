@@ -154,7 +154,7 @@ public final class DatabaseImport {
         }
     }
 
-    /** R8: a backup of an earlier release may state no horizon. It omits only bare UUIDs that precede both its start and its list. */
+    /** R8: a backup of an earlier release may state no horizon. It then has one for bare UUIDs, below both its start and its list. */
     private static void recordHorizons(Decision decision, Request request, PendingImport pending) {
         long statedMillis = pending.getUnlistedIssueTimeMs();
         long derivedMillis = Math.min(
@@ -246,11 +246,7 @@ public final class DatabaseImport {
                 }
                 if (family == Family.MANIFESTS) {
                     importOutcome(
-                            page,
-                            Versions.MANIFESTS.parseValue(entry.getValue()),
-                            requireNonNull(database),
-                            pending,
-                            ledger);
+                            Versions.MANIFESTS.parseValue(entry.getValue()), requireNonNull(database), pending, ledger);
                 }
                 byte[] key = DatabaseExport.encodeKey(request.getDatabase(), entry);
                 ByteString value = importValue(decision, page, family, entry.getValue(), locations);
@@ -286,15 +282,15 @@ public final class DatabaseImport {
     }
 
     private static void importOutcome(
-            RestorePage page, Manifest manifest, DatabaseEntry database, PendingImport.Builder pending, Ledger ledger) {
+            Manifest manifest, DatabaseEntry database, PendingImport.Builder pending, Ledger ledger) {
         if (pending.hasDroppedEntry()) {
             if (manifest.getVersion() == database.getVersion() && ledger.deniesCommit(manifest)) {
                 throw newDivergenceRefusal(database);
             }
         } else if (!manifest.getRequestId().isEmpty()) {
-            // A backup of release 0.3.0 lists only the ids that its own clocks dated in the future.
+            // R8: a backup of an earlier release has only bare UUIDs, and its list can omit some above its horizon.
             RequestId id = RequestId.parse(manifest.getRequestId());
-            if (id.getIssueTimeMillis() >= page.getBackupTimeMs()) {
+            if (id.clusterId().isEmpty()) {
                 ledger.recordUnknownOutcome(id);
             }
         }

@@ -26,6 +26,7 @@ import io.varve.protocol.v1.RunStart;
 import io.varve.testkit.Testbed;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,22 +116,7 @@ class RestoredOutcomeTest extends BackupTestBase {
         createBackup(DATABASE);
         long backupTimeMillis =
                 fixture.environment.currentTimeMillis() + Duration.ofDays(1).toMillis();
-        restoreDatabase(new DatabaseRestore.Destination(RESTORED_ID, "copy", (database, page) -> {
-            BackupPage.Builder content =
-                    ObjectFormat.parseMessage("page", page.getEntries(), BackupPage.parser()).toBuilder()
-                            .clearUnlistedIssueTimeMs();
-            ByteString entries = (listsIds ? content : content.clearFutureRequestIds())
-                    .build()
-                    .toByteString();
-            return newPageSender(Integer.MAX_VALUE)
-                    .sendPage(
-                            database,
-                            page.toBuilder()
-                                    .setBackupTimeMs(backupTimeMillis)
-                                    .setEntries(entries)
-                                    .setEntriesChecksum(ObjectFormat.computeChecksum(entries))
-                                    .build());
-        }));
+        restoreAsEarlierRelease(backupTimeMillis, content -> listsIds ? content : content.clearFutureRequestIds());
 
         assertThat(leader.execute(commit.setDatabase("copy")).getFailure().getCode())
                 .isEqualTo(FailureCode.LEDGER_EXPIRED);
@@ -141,6 +127,29 @@ class RestoredOutcomeTest extends BackupTestBase {
                 .isTrue();
         assertThat(leader.execute(fixture.newCommit("bare").setDatabase("copy")).hasReceipt())
                 .isEqualTo(listsIds);
+    }
+
+    /**
+     * Release 0.4.0 lists its ledger. If it had itself restored the database from a backup of release 0.3.0, that ledger lacks the ids
+     * of the restored commits, and can hold the refusal of an older id.
+     */
+    @Test
+    void backupOfAnEarlierReleaseThatListsOnlyAnOlderIdRepeatsNoCommit() {
+        String refusedId = fixture.newRequest().getRequestId();
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        Request.Builder commit = fixture.newCommit("first");
+        leader.execute(commit);
+        fixture.environment.runFor(Duration.ofMinutes(1));
+        createBackup(DATABASE);
+
+        restoreAsEarlierRelease(
+                fixture.environment.currentTimeMillis(),
+                content -> content.getFutureRequestIdsCount() == 0
+                        ? content
+                        : content.clearFutureRequestIds().addFutureRequestIds(refusedId));
+
+        assertThat(leader.execute(commit.setDatabase("copy")).getFailure().getCode())
+                .isEqualTo(FailureCode.LEDGER_EXPIRED);
     }
 
     @Test
@@ -242,6 +251,24 @@ class RestoredOutcomeTest extends BackupTestBase {
         leader.execute(run.clone().clearRequestId().setResolve(Resolve.getDefaultInstance()));
 
         assertThat(leader.execute(run).getFailure().getCode()).isEqualTo(FailureCode.SUPERSEDED);
+    }
+
+    /** Restores the backup as "copy", from pages that state no horizon and that {@code editor} has changed. */
+    private void restoreAsEarlierRelease(long backupTimeMillis, UnaryOperator<BackupPage.Builder> editor) {
+        restoreDatabase(new DatabaseRestore.Destination(RESTORED_ID, "copy", (database, page) -> {
+            BackupPage.Builder content =
+                    ObjectFormat.parseMessage("page", page.getEntries(), BackupPage.parser()).toBuilder()
+                            .clearUnlistedIssueTimeMs();
+            ByteString entries = editor.apply(content).build().toByteString();
+            return newPageSender(Integer.MAX_VALUE)
+                    .sendPage(
+                            database,
+                            page.toBuilder()
+                                    .setBackupTimeMs(backupTimeMillis)
+                                    .setEntries(entries)
+                                    .setEntriesChecksum(ObjectFormat.computeChecksum(entries))
+                                    .build());
+        }));
     }
 
     /** Leaves a backup without the key in {@code backupTestbed}, and returns a later one that has its hash. */

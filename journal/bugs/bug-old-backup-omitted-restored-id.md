@@ -1,0 +1,12 @@
+# A commit in an old backup could run again
+
+A backup of an earlier release may state no horizon (R8), so its restore uses the time of the oldest id that it lists. That assumes that the list has every later commit.
+It does not if release 0.4.0 had itself restored the database from a backup of 0.3.0: the ledger then lacks the restored commits, and can hold the refusal of an older id.
+Release 0.4.0 covered those commits with the time of the restore, which is [gone](../cluster-ids.md).
+
+A review of that change found it. `RestoredOutcomeTest` gives the pages of a backup such a list, and the re-sent commit applied twice.
+
+The restore now records every bare UUID in the backup's manifests as uncertain, and not only those from after the backup's start. That costs a ledger entry for each such version, until the ledger is trimmed.
+Ids that name a cluster occur only in backups that state their horizon. Using the backup's time as the horizon would have cost nothing, but a wrong clock then stops new bare UUIDs.
+
+In such a chain of restores, an unlisted id without a manifest is still unknown: that of an expired version, a tag or an expiry.
