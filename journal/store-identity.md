@@ -78,6 +78,13 @@ The start-up probe listed its directory and discarded the result. It now require
 | A rehearsal deletes zonal segments once a move has deleted the original's `cluster` | Reproduced on processes of 0.4.0: the rehearsal deleted all 36 keys in the zones, and the moved store could not serve its ten commits. That inference is gone. `ZoneOwnershipTest.rehearsalAfterMoveDeletesNothing` |
 | `varve down --dir` on a copy uses the copied process ids | Not reproduced. A process counts only if its command line has a hash of the pid file's real path. `LocalClusterCommandsTest` now checks that on a copy |
 
+## Two later finds
+
+An independent test found both on real processes.
+
+- An adoption compared only keys, so it accepted a copy with a truncated object, and retired the original. It now compares sizes too, which the listings already have.
+- A copy from before the upgrade has no identity, so a reader with the cluster id accepted it, and returned an old latest version. The reader now checks the fingerprints that release 0.4.0 recorded.
+
 ## Size and checks
 
 The product gained 2744 lines and lost 689, without the store id's removal from the clients. The tests gained 1479 and lost 511. I expected a net deletion. The inferences did go, but the two commands, the

@@ -3,10 +3,12 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.varve.client.VarveClient;
 import io.varve.engine.identity.ClusterIdentity;
+import io.varve.engine.store.StoreLocation;
 import io.varve.protocol.runtime.SystemEnvironment;
 import io.varve.server.EmbeddedVarve;
 import io.varve.server.NodeOptions;
@@ -16,6 +18,7 @@ import io.varve.storage.FingerprintedStore;
 import io.varve.storage.ObjectStore;
 import io.varve.storage.filesystem.FilesystemObjectStore;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -180,6 +183,35 @@ class StoreIdentityTest {
         CommandResult.runCommand(read, "--cluster-id", clusterId).assertExitCode(0);
     }
 
+    /** Operators keep such a copy, and the cluster keeps its id in the upgrade. */
+    @Test
+    void readerOfTheClusterRefusesCopyFromBeforeTheUpgrade() throws IOException {
+        Path original = directory.resolve("original");
+        Path copy = directory.resolve("copy");
+        String clusterId = readClusterId(original);
+        try (ObjectStore store = new FilesystemObjectStore(original);
+                SystemEnvironment environment = new SystemEnvironment("test", 1, 1)) {
+            removeIdentity(store, environment);
+            // The record that a node of release 0.4.0 writes.
+            String uri = original.toUri().toString();
+            String location = StoreLocation.removeSettings(uri) + " "
+                    + FingerprintedStore.readFingerprint(store, ClusterIdentity.KEY)
+                            .join();
+            store.putIfAbsent(
+                            "locations/%016x".formatted(Hashing.xxh3_64().hashCharsToLong(location)),
+                            StandardCharsets.UTF_8.encode(uri))
+                    .join();
+        }
+        copyDirectory(original, copy);
+        List<String> read = List.of("db", "list", "--cluster-id", clusterId, "--store");
+
+        CommandResult.runCommand(read, original.toUri().toString()).assertExitCode(0);
+        assertThat(CommandResult.runCommand(read, copy.toUri().toString())
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("It is a copy");
+    }
+
     /** A backup of release 0.3.0 is continued only if the store is known to be older than it. */
     @Test
     void upgradeKeepsTheWriteTimeOfTheClusterObject() {
@@ -187,14 +219,7 @@ class StoreIdentityTest {
         readClusterId(path);
         try (ObjectStore store = new FilesystemObjectStore(path);
                 SystemEnvironment environment = new SystemEnvironment("test", 1, 1)) {
-            ClusterIdentity.updateFooter(
-                            ClusterIdentity.read(store, environment)
-                                    .join()
-                                    .orElseThrow()
-                                    .newClient(store, environment),
-                            footer -> CompletableFuture.completedFuture(
-                                    footer.toBuilder().clearIdentity().build()))
-                    .join();
+            removeIdentity(store, environment);
             Instant writeTime = FingerprintedStore.readWriteTime(store, ClusterIdentity.KEY)
                     .join()
                     .orElseThrow();
@@ -272,6 +297,18 @@ class StoreIdentityTest {
 
         assertThat(readEmbeddedClusterId(renamed)).isEqualTo(clusterId);
         assertThat(readEmbeddedClusterId(copy)).isNotEqualTo(clusterId).isEqualTo(readEmbeddedClusterId(copy));
+    }
+
+    /** Makes the object {@code cluster} that of an earlier release. */
+    private static void removeIdentity(ObjectStore store, SystemEnvironment environment) {
+        ClusterIdentity.updateFooter(
+                        ClusterIdentity.read(store, environment)
+                                .join()
+                                .orElseThrow()
+                                .newClient(store, environment),
+                        footer -> CompletableFuture.completedFuture(
+                                footer.toBuilder().clearIdentity().build()))
+                .join();
     }
 
     private static String readEmbeddedClusterId(Path path) {

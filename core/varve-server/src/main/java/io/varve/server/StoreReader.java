@@ -72,9 +72,9 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
     private final boolean isCopy;
 
     private StoreReader(
-            ObjectStore objectStore, SystemEnvironment environment, ClusterIdentity identity, String fingerprint) {
+            ObjectStore objectStore, SystemEnvironment environment, ClusterIdentity identity, boolean isCopy) {
         this.environment = environment;
-        isCopy = !StoreAdmission.matchesFingerprint(identity.footer().getIdentity(), fingerprint);
+        this.isCopy = isCopy;
         readLimiter = new ConcurrencyLimiter(MAX_RUNNING_READ_COUNT, environment.newEventLoop());
         NodeOptions options = NodeOptions.DEFAULT;
         store = identity.newClient(
@@ -113,13 +113,13 @@ public final class StoreReader implements RequestHandler, AutoCloseable {
                             "The store holds no Varve cluster: the object 'cluster' does not exist"));
             String successorUri = identity.footer().getIdentity().getSuccessorUri();
             checkArgument(successorUri.isEmpty(), "The cluster has moved from this store to '%s'", successorUri);
-            String fingerprint = Startup.awaitResult(
+            boolean isCopy = Startup.awaitResult(
                     Startup.retryStep(
                             environment.newEventLoop(),
-                            () -> StoreAdmission.readFingerprint(store),
+                            () -> StoreAdmission.isCopy(store, environment, identity),
                             MAX_STARTUP_ATTEMPT_COUNT),
                     timeout);
-            return new StoreReader(store, environment, identity, fingerprint);
+            return new StoreReader(store, environment, identity, isCopy);
         } catch (RuntimeException e) {
             environment.close();
             throw e;

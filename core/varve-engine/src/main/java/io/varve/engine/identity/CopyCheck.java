@@ -82,17 +82,17 @@ record CopyCheck(StoreClient copy, StoreClient original, String originalUri, int
                 });
     }
 
-    /** A partitioned store lists in no order, so the copy's keys are held as hashes. */
+    /** A partitioned store lists in no order, so the copy's keys and sizes are held as hashes. */
     private CompletableFuture<Void> checkKeys(String prefix) {
         LongStream.Builder hashes = LongStream.builder();
         return copy.listPages(prefix, page -> {
-                    page.entries().forEach(entry -> hashes.add(hashKey(entry)));
+                    page.entries().forEach(entry -> hashes.add(hashEntry(entry)));
                     return completedFuture(null);
                 })
                 .thenApply(ignored -> hashes.build().sorted().toArray())
                 .thenCompose(copiedHashes -> original.listPages(prefix, page -> {
                     for (ListPage.Entry entry : page.entries()) {
-                        if (isRequired(entry) && Arrays.binarySearch(copiedHashes, hashKey(entry)) < 0) {
+                        if (isRequired(entry) && Arrays.binarySearch(copiedHashes, hashEntry(entry)) < 0) {
                             throw newDifference(entry.key());
                         }
                     }
@@ -108,8 +108,14 @@ record CopyCheck(StoreClient copy, StoreClient original, String originalUri, int
                         .isEmpty();
     }
 
-    private static long hashKey(ListPage.Entry entry) {
-        return Hashing.xxh3_64().hashCharsToLong(entry.key());
+    /** The size reveals an interrupted copy of an object. That of a root changes with its revision, and {@link #checkLog} reads it. */
+    private static long hashEntry(ListPage.Entry entry) {
+        long size = entry.key().endsWith("/root") ? 0 : entry.size();
+        return Hashing.xxh3_64()
+                .hashStream()
+                .putString(entry.key())
+                .putLong(size)
+                .getAsLong();
     }
 
     private static CompletableFuture<Root> readRoot(StoreClient store, int shard) {

@@ -76,6 +76,24 @@ public final class StoreAdmission {
                         stored.isPresent() ? FingerprintedStore.readFingerprint(store, key) : completedFuture(""));
     }
 
+    /** Returns whether {@code store} lacks the fingerprint that its nodes recorded. Releases before 0.4.0 recorded none. It only reads. */
+    public static CompletableFuture<Boolean> isCopy(
+            ObjectStore store, Environment environment, ClusterIdentity cluster) {
+        if (cluster.footer().hasIdentity()) {
+            return readFingerprint(store)
+                    .thenApply(
+                            fingerprint -> !matchesFingerprint(cluster.footer().getIdentity(), fingerprint));
+        }
+        StoreClient client = cluster.newClient(store, environment);
+        return LegacyLocations.readLocations(client)
+                .thenCombine(
+                        FingerprintedStore.readFingerprint(store, ClusterIdentity.KEY),
+                        (locations, fingerprint) -> !fingerprint.isEmpty()
+                                && !locations.listUris().isEmpty()
+                                && !locations.contains("", fingerprint))
+                .whenComplete((isCopy, error) -> client.close());
+    }
+
     /** Returns whether {@code identity} records {@code fingerprint}. A wrapper of an adapter can hide it, and make either empty. */
     public static boolean matchesFingerprint(StoreIdentity identity, String fingerprint) {
         return fingerprint.isEmpty()

@@ -261,6 +261,21 @@ class StoreUriTest implements Scenario {
     }
 
     @Test
+    void adoptionRefusesCopyWithATruncatedObject() {
+        fixture.commitToAll(client);
+        fixture.runSeconds(10);
+        copyStoppedStore("moved");
+        String key = fixture.listKeys("moved").stream()
+                .filter(candidate -> candidate.contains("/pack/"))
+                .findFirst()
+                .orElseThrow();
+        ByteBuffer bytes = fixture.readObject("moved", key).bytes();
+        fixture.replaceObject("moved", key, bytes.slice().limit(bytes.remaining() - 1));
+
+        assertThatThrownBy(() -> fixture.adoptStore("moved")).hasMessageContaining("lacks the current '" + key);
+    }
+
+    @Test
     void uriThatSharesOnlySomeServersIsNeitherAnAliasNorRetired() {
         RunningNode partitioned = fixture.startNode("b", "first,second");
         fixture.stopNode(partitioned);
